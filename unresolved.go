@@ -41,7 +41,7 @@ func compareUnresolvedKeys(a, b unresolvedKey) int {
 
 // unresolvedCommits holds those of one client. Nobody can resend them, but their requests may still be in flight, and
 // would then undo a newer write of the same client. A stall leaves thousands, so the cost of a commit must not grow
-// with their number. See journal/bug-unresolved-commits-collapse.md.
+// with their number. See journal/bugs/bug-unresolved-commits-collapse.md.
 type unresolvedCommits struct {
 	hasCommits atomic.Bool
 

@@ -12,7 +12,7 @@ import (
 // A request does not commit if one of the keys that it writes was written after its guard version, which the client
 // saw before sending it. So a request that outlives its call replaces no later write. Such a refusal leaves the id
 // undecided, as does a long wait for the leases of others. The gateway then reserves the keys, and only a running call
-// repeats the request, with a newer guard. See journal/bug-late-transaction.md.
+// repeats the request, with a newer guard. See journal/bugs/bug-late-transaction.md.
 func (t *Tx) sendUntilDecided(ctx context.Context) error {
 	err := t.sendRequest(ctx)
 	for err == nil && needsResend(t.decision) {

@@ -7,12 +7,12 @@ the Go client, statistics and the token registry. M is the node's memory. [Admis
 
 | Allocation | Before | Now |
 |---|---|---|
-| Unwritten chunks, bundles, exports, index files, marks, outcomes and partition hits for other nodes | The sum of all callers' budgets | [M/8 for each lane](bug-memory-1-unwritten-peer-responses.md) |
+| Unwritten chunks, bundles, exports, index files, marks, outcomes and partition hits for other nodes | The sum of all callers' budgets | [M/8 for each lane](bugs/bug-memory-1-unwritten-peer-responses.md) |
 | The encoded page of a forwarded watch | The same | That budget, before the copy |
 | Batches of up to 64 MiB that a holder reads | 16 or more at once, each with a copy | M/8, or one batch |
-| Such batches that a replica or a repair fetches | One for each hedge, group and commit of a page | [M/8, or one batch](bug-C7-unbounded-memory.md) |
+| Such batches that a replica or a repair fetches | One for each hedge, group and commit of a page | [M/8, or one batch](bugs/bug-C7-unbounded-memory.md) |
 | Commits that await the journal, or are fetched ahead | 64 MiB, and four parts | At most M/32, and one part for each 512 MiB |
-| The hits that a search collects from its partitions | Partitions x limit x key size, uncharged | [Two pages](bug-storage-3-search-charged-for-every-partition.md) of `request_bytes` |
+| The hits that a search collects from its partitions | Partitions x limit x key size, uncharged | [Two pages](bugs/bug-storage-3-search-charged-for-every-partition.md) of `request_bytes` |
 | The replay of the journal, when another program takes the space that a start frees | Every page since the last checkpoint: 759 of 512 MiB | An error at M/2, with a peak of 450 MiB; `TestReplayOnAFullDiskStopsBeforeItExceedsTheMemory`. Such a node now stays down until it has space or memory |
 | The bundles of unwritten feed pages | 4 MiB for each poll | The lane's budget, or they are omitted; `TestUnwrittenPagesOmitTheBundlesBeyondTheBudget` |
 | Encoded bulk requests to one node | 128 MiB, also of abandoned calls | 8 MiB; `TestBulkRequestsWaitUnencodedForAPausedPeer` |
@@ -28,7 +28,7 @@ No run exceeded a limit through the last three rows. Uploads beside paused or sl
 |---|---|
 | The shard store's directory, patches of deletes and history shortcuts | Stored data: about 320 bytes and a key for each page of 8 KiB. `TestDirectoryMemoryMatchesTheManual` measures the figures in [Sizing](../docs/operations.md#sizing) |
 | The marks of a collection | Stored chunks: 16 bytes each, and by calculation up to 60 with spare capacity and the merge |
-| Queued requests to other nodes | The peers that are slow at once: [beyond M/32 for each lane](bug-queued-requests-exceed-memory.md), up to 2 MiB and one request each. A silent peer's connection closes after 3 s |
+| Queued requests to other nodes | The peers that are slow at once: [beyond M/32 for each lane](bugs/bug-queued-requests-exceed-memory.md), up to 2 MiB and one request each. A silent peer's connection closes after 3 s |
 
 ## Fixed bounds
 
@@ -41,7 +41,7 @@ No run exceeded a limit through the last three rows. Uploads beside paused or sl
 | Snippets | 32 readers, with a chunk and a head each |
 | Writes skipped beside damaged pages | 64 MiB |
 | The blob index, the batch cache, large history blocks, collector hints | 32, 16, 32 and 16 MiB |
-| Prefix locks and barriers | [32 MiB](bug-locks-1-shares-of-principals.md) |
+| Prefix locks and barriers | [32 MiB](bugs/bug-locks-1-shares-of-principals.md) |
 | Pins | 500,000, then 1,024 for each token |
 
 The bounds add up to more than 512 MiB. No combination of these loads was run.

@@ -28,10 +28,10 @@ Each replica already decodes a bundle once. No item is above 1.6% of the total.
 Spaced frames showed no gain at 3,000/s on the busy machine. There, and at 4,000/s, their p50 was higher in all three pairs (18 to 33 ms against 13 to 20), and one run had a
 p99 of 6 s. At 1,000/s it was lower in both. Runs of one build differed by more, so an idle machine must decide.
 
-**The header.** The unsynced file survives a kill as the header did, so [damage to the last record](bug-L12-damaged-last-record.md) is still reported. After a power
+**The header.** The unsynced file survives a kill as the header did, so [damage to the last record](bugs/bug-L12-damaged-last-record.md) is still reported. After a power
 loss, each record still proves the syncs before it. Only a loss of up to 256 KiB as a whole now passes for a torn tail, where it was one sync's
 records. Holders compare inventories at each start, so that copy is repaired either way. A sole copy syncs its header as before.
-The bundle log has since [stopped deferring](bug-L86-lost-bundle-tail-unreported.md).
+The bundle log has since [stopped deferring](bugs/bug-L86-lost-bundle-tail-unreported.md).
 **Wrong guess:** that the second page also costs measurable time.
 
 **Checkpoints** of nodes that were loaded together began together each minute. Each node now moves to a phase that depends on its id, and so do the persists of each index partition. Checkpoint steps were paced

@@ -39,7 +39,7 @@ At first the record followed the call, so a node that died between the two lost 
 | An intent that commits first, or after 1 s is synced to the node's disk | Chosen. Two commits for each call, and 1 s more without a leader |
 
 The result replaces the intent, so a crash leaves `outcome_unknown`, and refused calls are listed too. A node that can store the intent nowhere refuses the call, and
-the client tries another. [Other nodes keep a copy](bug-KL14-audit-record-on-one-disk.md) of such an intent.
+the client tries another. [Other nodes keep a copy](bugs/bug-KL14-audit-record-on-one-disk.md) of such an intent.
 
 Each record takes two versions. So nothing is recorded before the first retention, and a cluster that uses no history counts versions as
 before. The history checker showed this at once: it reported three versions without a transaction, one for each drain. It now reads the records' versions.

@@ -34,7 +34,7 @@ The reversed default was not sufficient, since displayed text is also in attribu
 
 The remaining differences in `indexed` files, as far as they were traced, are words that the reference clipped, wrapped or joined, fields and pivot tables
 that LibreOffice recomputed, image names that w3m shows, and words with a superscript such as `n<sup>th</sup>`, which match as two terms. All 8 Windows-1252 texts were complete,
-and the 8 in other undeclared encodings were `partial`. Now [every undeclared code page is](bug-W16-W18-escapes-and-legacy-bytes.md#further-cases).
+and the 8 in other undeclared encodings were `partial`. Now [every undeclared code page is](bugs/bug-W16-W18-escapes-and-legacy-bytes.md#further-cases).
 
 **Open.** Displayed attributes are still a list, as are RTF's optional destinations. Fractions and scientific formats match only as decimals, and make the file `partial`.
 A slide with a background photograph and little text looks like a stamped scan in a PDF file, and is `partial`. Unused list labels and layouts match.

@@ -39,7 +39,7 @@ and a failover on suspicion would move indexes at every pause.
 
 ## Outages of 4 to 10 s
 
-A node calls an outage lasting after 4 s, so that it [refuses within 5 s](bug-late-refusals.md), and the client then gave up. The refusal now also says whether the outage is under 10 s old.
+A node calls an outage lasting after 4 s, so that it [refuses within 5 s](bugs/bug-late-refusals.md), and the client then gave up. The refusal now also says whether the outage is under 10 s old.
 A client with discovery retries through such a refusal. One that is confined to chosen nodes fails as before. Dating the outage in the client was rejected, since an idle client cannot.
 
 ## Open

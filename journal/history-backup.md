@@ -24,7 +24,7 @@ versions that belong to it. Reads accept those, and still refuse the old cluster
 
 A restored object has a new version, so a read at an old one would miss it. One more row, at the backup's version plus one, has its
 value. A first design put that row at the object's new version. A time would then have resolved to the middle of the restore, and
-a repeated commit would have left two rows with overlapping values. A [descriptor field](bug-restore-adds-a-version.md) has since replaced that row.
+a repeated commit would have left two rows with overlapping values. A [descriptor field](bugs/bug-restore-adds-a-version.md) has since replaced that row.
 
 The import begins by dropping all rows and suspending their expiry. Without the first, a cluster that restores its own backup would
 mix two histories. Without the second, a sweep would erase the rows of a restore that was killed before it had lowered the horizons.
@@ -52,7 +52,7 @@ purges and erasures to the snapshot's horizons.
 - Snapshots store no versions, so a value from before the history gets the horizon as its version. That seemed harmless, but the log's
   erasure of such a value names its true version, and the erased object returned. An erasure that matches no row now supplies the version.
 - A version was to be readable until just before the next write. For the last one before a restore, that is within the restore's
-  fence, so S3 could not copy it. It now ends at the backup's version. The fence [hid other versions too](bug-restore-fence-hides-versions.md).
+  fence, so S3 could not copy it. It now ends at the backup's version. The fence [hid other versions too](bugs/bug-restore-fence-hides-versions.md).
 - Bloom filters were to speed up the lookups of digests. A snapshot took 19.4 s of CPU with them and 19.5 s without, so they were removed.
 
 ## Measurements

@@ -63,7 +63,7 @@ What remains is the merge into a file (5.1%, of which compression is 1.5%), enco
 
 ## Wrong guesses
 
-- A lasting collapse was blamed on these flushes. It was [in the Go client](bug-unresolved-commits-collapse.md).
+- A lasting collapse was blamed on these flushes. It was [in the Go client](bugs/bug-unresolved-commits-collapse.md).
 - Several runs slowed down as their history grew, and one committed a third of its rate. That one had met a full disk. With the files in memory
   and a steadier machine, 4,000/s held for 110 s with a retention, and the run without one had the failures.
 - The first backup of 10 million versions takes 248 s, and the reads of old bodies were suspected. The node is then below one core;

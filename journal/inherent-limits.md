@@ -4,7 +4,7 @@
 minority needs copies on a majority, which is 151 at 300 nodes. Up to 9 nodes Quire pays that. Above, the operator states f. A crash destroys no copy.
 
 **A voter dies while another restarts.** Of three voters, A and B may have stored a commit that C lacks. If A dies and B returns on an image from before the commit, B and C see exactly what they would see had
-the commit never existed. No rule can serve in one case and wait in the other, so they wait. This does not excuse [a voter that has long been dead](bug-H1-dead-voter-and-restart.md), for which the survivors had time to prepare.
+the commit never existed. No rule can serve in one case and wait in the other, so they wait. This does not excuse [a voter that has long been dead](bugs/bug-H1-dead-voter-and-restart.md), for which the survivors had time to prepare.
 
 **Dead members count toward the majority of nodes.** A leader cannot tell a dead node from one beyond a partition, and a cut-off side must refuse commits. It also needs time to notice the cut. Until then a side with a
 quorum of voters commits safely, since no other side can.
@@ -22,10 +22,10 @@ Each case has a twin inside the fault model, with the same disks, flags and mess
 In the twin, the gateway stored the same bundle, but the power failed before the proposal left it. A returns empty, and B's current disk equals that image. That is f faults, so the cluster must return by itself.
 Syncing the decision at one more node before the acknowledgement would separate the two. That is a larger f, with the same boundary one disk later.
 
-**[Running nodes that were named as stopped](bug-L22-recovery-beside-later-voters.md).** The recovered nodes run on images from before a change of the voters, and the later voters run behind a partition.
+**[Running nodes that were named as stopped](bugs/bug-L22-recovery-beside-later-voters.md).** The recovered nodes run on images from before a change of the voters, and the later voters run behind a partition.
 For the recovered nodes, the twin has those voters destroyed and the operator's statement true, so the recovery must proceed. For the later voters, the twin has the others stopped, so a majority must commit.
 
-**[An image from before a one-node cluster grew](bug-L24-image-from-before-growth.md).** It has its old command line, no member reaches it, and its client has never seen the grown cluster.
+**[An image from before a one-node cluster grew](bugs/bug-L24-image-from-before-growth.md).** It has its old command line, no member reaches it, and its client has never seen the grown cluster.
 The twin is a restart of a cluster that never grew. Nothing that the growth writes can be in the image.
 
 ### Model-made review
@@ -42,5 +42,5 @@ A reviewer that wrote neither the code nor these arguments checked them against 
 
 | Case | Its twin |
 |---|---|
-| [A gRPC reply above 4 MiB to a call without a size](bug-H11-large-watch-events-and-grpc-replies.md#calls-without-a-size) | A client with a higher limit, which takes a shorter reply for the whole |
-| [A lost tail marker](bug-L20-damaged-tail-marker.md) on one of three voters that all restart | That voter has also lost its last batch, and the batch's other holder runs on an old image. That exceeds f, so this wait is a choice, like the one for an empty disk |
+| [A gRPC reply above 4 MiB to a call without a size](bugs/bug-H11-large-watch-events-and-grpc-replies.md#calls-without-a-size) | A client with a higher limit, which takes a shorter reply for the whole |
+| [A lost tail marker](bugs/bug-L20-damaged-tail-marker.md) on one of three voters that all restart | That voter has also lost its last batch, and the batch's other holder runs on an old image. That exceeds f, so this wait is a choice, like the one for an empty disk |

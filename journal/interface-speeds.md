@@ -17,7 +17,7 @@ What remains is that these callers send one call at a time, and JSON's encoding.
 
 All runs were on a saturated machine.
 
-**A small get took 4.9 ms over S3 against 0.85 ms over HTTP.** The first get of an object under 15 minutes old commits a [date record](bug-W8-unrecorded-date.md). A test at an age of 2.5 s had wrongly ruled out new objects.
+**A small get took 4.9 ms over S3 against 0.85 ms over HTTP.** The first get of an object under 15 minutes old commits a [date record](bugs/bug-W8-unrecorded-date.md). A test at an age of 2.5 s had wrongly ruled out new objects.
 The benchmark now repeats each get: 9.6 and then 2.1 ms, against 0.9 and 0.8 over HTTP. The commit stays, since date conditions would otherwise miss writes. Writing the record with each put would charge every object for it.
 
 **Go gets** verify SHA-256, which alone ran at 995 MB/s, and did so before the caller saw a piece. Nine alternating runs of `quire get` into a pipe, for 300 MB, beside 745 to 888 MB/s with curl:

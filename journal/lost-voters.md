@@ -1,10 +1,10 @@
 # Recovery without lost voters
 
-[A later fix](bug-L37-empty-disk-and-old-image.md) ended the automatic return beside f lost disks, and [another](bug-L38-versions-assigned-twice.md) gave every return a version gap.
+[A later fix](bugs/bug-L37-empty-disk-and-old-image.md) ended the automatic return beside f lost disks, and [another](bugs/bug-L38-versions-assigned-twice.md) gave every return a version gap.
 
 ## Problem
 
-A power loss often takes a disk with it. Since [an empty disk and an old image lost a commit](bug-L20-empty-disk-and-old-image.md), a lost disk was no answer.
+A power loss often takes a disk with it. Since [an empty disk and an old image lost a commit](bugs/bug-L20-empty-disk-and-old-image.md), a lost disk was no answer.
 So four intact voters of five waited for `cluster recover`, the command that can drop commits, skips versions and rebuilds all indexes. A model-made
 check on 13 processes found this whenever it emptied a voter, although the fault model allows f lost disks.
 
@@ -15,7 +15,7 @@ check on 13 processes found this whenever it emptied a voter, although the fault
 | Take an empty disk for an empty log, as 0.3.0 did | Safe within f. One more old image loses commits, even those that every storage node has seen |
 | Take a silent voter for lost after a timeout | Unsafe within f, since that voter may be intact beside f old images. The model finds it in 12 steps (`takesSilenceAsLoss`) |
 | Return only with fewer than f empty disks | The first design. Two empty disks of five are within the fault model, and would still need an operator |
-| Treat a damaged log like an empty disk | Rejected on paper. It would bring back the [loss of the last batch](bug-L20-damaged-tail-marker.md), which no storage node has synced yet |
+| Treat a damaged log like an empty disk | Rejected on paper. It would bring back the [loss of the last batch](bugs/bug-L20-damaged-tail-marker.md), which no storage node has synced yet |
 | Use stored bundles as evidence | Rejected on paper. Under load there are always bundles without a record |
 | Fence, compare with the other nodes, and ask the operator where those are no independent evidence | Chosen |
 
@@ -62,7 +62,7 @@ A lost voter takes every step, so it also stands for a process that outlives its
 Without the fence, five voters lose a commit: A replicates to B, B is reverted and hears C, A replicates to C and commits, and B, D and E elect B.
 
 The fence raised the states of the five-voter bounds from 6.9 to 10.9 million. Dropping from a state's key the fields that only a later restart reads more than paid for that: all safe bounds took 249 s against 785 s, in one run each on a busy machine.
-The model of membership changes has lost voters only in [a resumption beside a dormant one](bug-L93-stored-resumption-skips-dormant-voter.md#the-model).
+The model of membership changes has lost voters only in [a resumption beside a dormant one](bugs/bug-L93-stored-resumption-skips-dormant-voter.md#the-model).
 
 **Five voters with a lost one and two restarts.** With two terms, the first model found a violation after 58 million states: B hears C, A commits on C and is reverted, and B then takes
 A's answer without a fence. The model ignored every restart of a voter that may be lost. The code does not: an answer with a new incarnation fails the round. The model now keeps such a round only

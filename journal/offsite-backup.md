@@ -42,7 +42,7 @@ chosen ids, like one of a backup without outcomes. An id hash in the bundle's fi
 
 A replay folds the log into a temporary Pebble database, searches parts and packs for the bodies that are still needed, and derives
 packs for the existing restore. Sending each commit to the cluster instead would take as long as the commits took, and cannot restore one
-prefix, since files move in from others. A prefix needs no marker key: its [fence](bug-W21-partial-restore.md) keeps other writers out.
+prefix, since files move in from others. A prefix needs no marker key: its [fence](bugs/bug-W21-partial-restore.md) keeps other writers out.
 
 Manifests, segments and their commits end with tagged fields, and a commit keeps its time, principal and the sources of its moves, for
 a later restore of retained history.

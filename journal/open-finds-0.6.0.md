@@ -3,7 +3,7 @@
 Model-made testers tried each group of fixes on real processes. The README lists the open bugs that have an expected-failure test. Leads and gaps without one are here.
 
 About one fix in three was broken by its first tester, often with a regression, and several of the corrections were broken again. Fixes that refuse more, or that guess, did so most.
-The [batched revert](bug-L97-stopped-revert-loses-moved-objects.md) and the [wrong replicas](bug-L87-two-wrong-replicas.md) each gave a new find in every round.
+The [batched revert](bugs/bug-L97-stopped-revert-loses-moved-objects.md) and the [wrong replicas](bugs/bug-L87-two-wrong-replicas.md) each gave a new find in every round.
 
 ## Open losses and wrong answers
 
@@ -18,11 +18,11 @@ The entries of L54, L101, L117, L132, SEC15, SEC17, SEC28, W25, W36, W37, W60, W
 ## Fixes without a later tester
 
 H157's correction is its tester's own, and had no further one. KW6, KH7, KH22, W61 and W74 got no directed test on real processes, and neither did L101, W105 or L92 beside a commit in flight. L116, H131, H132, W160, W162, H160 and H162 were only read, or had their tests rerun.
-L91, L117, C22, H96, H115, SEC27, the last correction of L95, and the smaller allowance of [many slow peers](bug-queued-requests-exceed-memory.md#many-slow-peers-kc5) ran only in the simulator or in unit tests.
+L91, L117, C22, H96, H115, SEC27, the last correction of L95, and the smaller allowance of [many slow peers](bugs/bug-queued-requests-exceed-memory.md#many-slow-peers-kc5) ran only in the simulator or in unit tests.
 
 ## Unexplained runs and leads
 
-- Five voters with one empty disk had no leader for over 48 s after a voter was paused during the automatic return. Its logs were lost, and [no rerun has shown it](bug-H60-resumption-without-a-slow-voter.md).
+- Five voters with one empty disk had no leader for over 48 s after a voter was paused during the automatic return. Its logs were lost, and [no rerun has shown it](bugs/bug-H60-resumption-without-a-slow-voter.md).
   With mixed releases, a return beside a damaged log took up to 67 s. One cluster was not healthy 150 s after an emptied disk and a resumption.
 - A 6-minute run of the disk checker filled its disks and ended unhealthy. One run of a resumed replica gave only transport errors. Neither was examined.
 - At four times the script's rate of puts, H37's slow transaction did not commit within 45 s in one of four runs. On starved nodes of 1 GiB, commits [twice stopped for 3 s](where-the-time-goes.md#pushes).
@@ -31,24 +31,24 @@ L91, L117, C22, H96, H115, SEC27, the last correction of L95, and the smaller al
 - A failing disk did not block its replacement in seven simulated runs, whose fault may have been too mild.
 - The voter model has no survey and no witnesses, and explores a resumption beside dormant voters with five voters only from one state.
 - By reading, in storage: a collection keeps no progress across its timeout; a stale report that marks a repaired replica as lacking is trusted (L132);
-  a correct replica that never received the difference record reports no unreadable ranges (L131); [a difference record after a reset](bug-H155-difference-record-after-a-reset.md) marks its replica as lacking.
+  a correct replica that never received the difference record reports no unreadable ranges (L131); [a difference record after a reset](bugs/bug-H155-difference-record-after-a-reset.md) marks its replica as lacking.
 - By reading, in history: a Go `Snapshot` of 0.5.0 still reads a half-restored state key by key; an S3 upload of 0.1.0 does not expire during a restore (H160); within the read window, `usage --at` and a new `ScanVersions`
   at a stated snapshot include erased versions; a page of `ScanVersions` that starts inside a key skips W163's check; an empty purge becomes a whole one if two retentions have the lowest version and the earliest time (L135).
 - By reading, in backups: the log does not run while a follower lists all objects after an idle period (L140). That took 0.8 s for 800,000 objects, so from about 20 million a SIGTERM would exceed its 20 s.
 - A resent batch of a revert reports that it wrote and deleted nothing. During a rolling upgrade, a search at one `min_version` had 21 hits, then 1, and 21 again, probably as its partition moved between the releases' extractors.
-- [Spaced PDF text](bug-W175-spaced-and-stacked-pdf-letters.md) has gaps without a test: aligned codes of equal length, two spacings in one column, a spaced Latin word in Arabic text, and a column of digits that also matches as one number. CJK was not tried.
+- [Spaced PDF text](bugs/bug-W175-spaced-and-stacked-pdf-letters.md) has gaps without a test: aligned codes of equal length, two spacings in one column, a spaced Latin word in Arabic text, and a column of digits that also matches as one number. CJK was not tried.
 - Beside an unreadable only replica, the status names the step (H157), but an older line below it still says to wait for the repair.
-- Go's `PutStream` refuses an empty tar member after an uncommitted `Upload`. That is [L78's check](bug-L78-empty-upload-after-conflict.md), and its error names `Put`.
+- Go's `PutStream` refuses an empty tar member after an uncommitted `Upload`. That is [L78's check](bugs/bug-L78-empty-upload-after-conflict.md), and its error names `Put`.
 
 Two regressions of L97's fix remain, since the loss that it prevents is worse: a batched revert of edited moves can fill a quota, and one at a quota is slow.
 
 ## Failed runs of CI
 
-- On 53cda5b9, [a lock object outlasted its release](bug-CI14-canceled-renewal-outlasts-the-release.md).
-- On 5cc062e8, [the fault tests hung](bug-CI13-mutex-stops-the-simulated-clock.md), after a run that had passed. On 8826077c, the README's command failed [in a test of leases](bug-H180-resend-of-a-decided-commit-waits-for-leases.md).
-- Run on 657b456f: `TestOrderOfTheKeyFileSelectsNoKey` expected a valid token after a return to the old key, which [KS8's fix](bug-KS8-old-key-undoes-revocation.md) suspends. Its author had not run that suite.
+- On 53cda5b9, [a lock object outlasted its release](bugs/bug-CI14-canceled-renewal-outlasts-the-release.md).
+- On 5cc062e8, [the fault tests hung](bugs/bug-CI13-mutex-stops-the-simulated-clock.md), after a run that had passed. On 8826077c, the README's command failed [in a test of leases](bugs/bug-H180-resend-of-a-decided-commit-waits-for-leases.md).
+- Run on 657b456f: `TestOrderOfTheKeyFileSelectsNoKey` expected a valid token after a return to the old key, which [KS8's fix](bugs/bug-KS8-old-key-undoes-revocation.md) suspends. Its author had not run that suite.
 - A run on 1e52d75c was stopped after its tests had passed, for the fix of `audit`.
-- An earlier run failed in the linter, and another in [the race detector itself](bug-CI5-race-detector-crash.md).
+- An earlier run failed in the linter, and another in [the race detector itself](bugs/bug-CI5-race-detector-crash.md).
 
 ## The record check
 
@@ -61,13 +61,13 @@ objects differ in their write time, which a revert compares, as in 0.5.0, and th
 On 43b9bdf4 the checker was corrected for that write time, and that seed was clean. So were two of three new seeds on 3 nodes, and two of three on 13 nodes, partly on a RAM disk.
 The load average reached 245. Four runs, the other two seeds and a first run of two clean ones, exceeded the checker's 90 s for a repair, a drain or a batched revert; the overload is the likely cause, but not proven.
 One of them also found H106. Three runs failed in the checker or its setup. It now accepts the fence of an unfinished prefix restore in a backup without checking that one was running, which nobody else has reviewed.
-On 0070c95a, all three runs found [purged writes in `audit`](bug-H95-purge-ends-download.md), and broke no other rule.
+On 0070c95a, all three runs found [purged writes in `audit`](bugs/bug-H95-purge-ends-download.md), and broke no other rule.
 The rolling upgrade from 0.5.0 passed in 8 of 8 runs, on 43b9bdf4 and cbc72984.
 
 On 5cc062e8 and d96ce802, eight of nine new seeds were clean. The ninth broke a rule that still expected no `moved_from` after a copy in place (W34); its record passes the corrected checker.
 A tester found the exemption of a restore's fence too loose, and now allows the fence only within a recorded restore. Nobody has reviewed those two changes. The disk checker was clean with a retention, with and without its erasure pass.
 
-On db3216e8, two seeds each on 3 and 13 nodes were clean, on a RAM disk. Of the 290 reproduction scripts, 288 passed, six of them as copies adapted to this release's refusals. KH19's failed, and so did [one of H19's](bug-H19-erasure-frees-no-space.md).
+On db3216e8, two seeds each on 3 and 13 nodes were clean, on a RAM disk. Of the 290 reproduction scripts, 288 passed, six of them as copies adapted to this release's refusals. KH19's failed, and so did [one of H19's](bugs/bug-H19-erasure-frees-no-space.md).
 The rolling upgrade from 0.5.0 passed with H157's correction. Only CI14's fix changed the product after that.
 
 On c284804d, the reproduction scripts gave the expected result, apart from KH19's and six that stop at a refusal of this release. Adapted copies of five of those passed.

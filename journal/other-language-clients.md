@@ -9,7 +9,7 @@ A program in another language had to write its own ids, resends and guard versio
 | Failover | One attempt at a time, with a timeout of 3 s that doubles | Hedges need threads or cancellation in Python. The cost: 3.3 s instead of 0.05 s in the test with an unresponsive node |
 | Cluster id, lineage, discovery | One `GetEndpoints` before a node's first use, after its failure, and every 30 s | A background task |
 | Reads after writes | Refused | An overlay is large. Returning the snapshot's value would be a silent wrong answer |
-| Abandoned commits | Overlapping ones are resolved before a commit | Resolving all [stalled a busy client](bug-H31-clients-stall-after-outage.md) |
+| Abandoned commits | Overlapping ones are resolved before a commit | Resolving all [stalled a busy client](bugs/bug-H31-clients-stall-after-outage.md) |
 | Contention | Backoff. A guarded resend returns the ticket and group that it was given | Turns and leases were being redesigned |
 | Concurrent first reads | The first response fixes the version, and a read that got another one is repeated | Taking the snapshot first costs every transaction a round trip |
 
@@ -36,15 +36,15 @@ An interceptor decodes both protocols and forwards each call to a real node, so 
 
 | Bug | Scenario | Python and TypeScript when the scenario was added |
 |---|---|---|
-| [Late writes](bug-L28-late-write-of-the-go-client.md), also [of a read key](bug-late-write-of-a-read-key.md) | `LateCommit`, `LateCommitAfterOwnDelete` | Passed |
-| [A refused resend](bug-W5-resend-refused.md), [unknown effects](bug-W6-unknown-effects.md) | `RefusalAfterLostResponse`, `UnknownOutcome` | Passed |
-| [An old disk image](bug-L24-image-from-before-growth.md) | `OldDiskImage` | Passed |
-| [Endpoints of two clusters](bug-endpoints-of-two-clusters.md) | `SeedsOfTwoClusters` | Passed |
-| [A stale first attempt](bug-W10-stale-attempt.md) | `Conflicts`, `OwnWrites` | Passed |
-| [Many unknown outcomes](bug-unresolved-commits-collapse.md) | `ManyUnknownOutcomes` | [H31](bug-H31-clients-stall-after-outage.md) |
-| [Late pins](bug-H9-late-and-refused-pins.md), [a pin after `Close`](bug-closed-snapshot-keeps-its-pin.md), [slow transfers](bug-H10-slow-transfers-time-out.md) | `SlowListing`, `SlowDownload`, `SlowSource`, `SlowLink`, `SlowCommitRequest` | [H32](bug-H32-advancing-transfers-expire.md) |
-| [Failover gaps](bug-H15-failover-gaps.md) | `IsolatedNodeBehindBalancer`, `SeveralSilentNodes`, `ForeignNode` | [H33](bug-H33-clients-fail-beside-minority.md), [L64](bug-L64-client-in-another-cluster.md) |
-| [Reads above a node's memory](bug-backup-read-too-large.md) | `PageAboveNodeMemory` | [H34](bug-H34-client-refusals.md) |
-| [Large watch events](bug-H11-large-watch-events-and-grpc-replies.md) | `PagedResponses` | Passed |
+| [Late writes](bugs/bug-L28-late-write-of-the-go-client.md), also [of a read key](bugs/bug-late-write-of-a-read-key.md) | `LateCommit`, `LateCommitAfterOwnDelete` | Passed |
+| [A refused resend](bugs/bug-W5-resend-refused.md), [unknown effects](bugs/bug-W6-unknown-effects.md) | `RefusalAfterLostResponse`, `UnknownOutcome` | Passed |
+| [An old disk image](bugs/bug-L24-image-from-before-growth.md) | `OldDiskImage` | Passed |
+| [Endpoints of two clusters](bugs/bug-endpoints-of-two-clusters.md) | `SeedsOfTwoClusters` | Passed |
+| [A stale first attempt](bugs/bug-W10-stale-attempt.md) | `Conflicts`, `OwnWrites` | Passed |
+| [Many unknown outcomes](bugs/bug-unresolved-commits-collapse.md) | `ManyUnknownOutcomes` | [H31](bugs/bug-H31-clients-stall-after-outage.md) |
+| [Late pins](bugs/bug-H9-late-and-refused-pins.md), [a pin after `Close`](bugs/bug-closed-snapshot-keeps-its-pin.md), [slow transfers](bugs/bug-H10-slow-transfers-time-out.md) | `SlowListing`, `SlowDownload`, `SlowSource`, `SlowLink`, `SlowCommitRequest` | [H32](bugs/bug-H32-advancing-transfers-expire.md) |
+| [Failover gaps](bugs/bug-H15-failover-gaps.md) | `IsolatedNodeBehindBalancer`, `SeveralSilentNodes`, `ForeignNode` | [H33](bugs/bug-H33-clients-fail-beside-minority.md), [L64](bugs/bug-L64-client-in-another-cluster.md) |
+| [Reads above a node's memory](bugs/bug-backup-read-too-large.md) | `PageAboveNodeMemory` | [H34](bugs/bug-H34-client-refusals.md) |
+| [Large watch events](bugs/bug-H11-large-watch-events-and-grpc-replies.md) | `PagedResponses` | Passed |
 
 The others concern what these clients lack: turns, leases, hedges, an overlay, hidden keys, administration and a custom dialer. `Restore` and `KeyRotation` keep transactions open across those operations, and found nothing.

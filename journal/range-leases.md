@@ -1,9 +1,9 @@
 # One queue of range leases at the leader
 
-**Problem.** Each starvation had added a mechanism: exclusive turns, turns on keys, [prefix locks](bug-H8-recursive-move-livelock.md) at every node,
-[lock periods](bug-H8-overlapping-locks.md), [barriers](bug-H8-disjoint-locks.md), priorities, and [retry groups](bug-L13-commits-without-an-id.md) with turns of their own.
+**Problem.** Each starvation had added a mechanism: exclusive turns, turns on keys, [prefix locks](bugs/bug-H8-recursive-move-livelock.md) at every node,
+[lock periods](bugs/bug-H8-overlapping-locks.md), [barriers](bugs/bug-H8-disjoint-locks.md), priorities, and [retry groups](bugs/bug-L13-commits-without-an-id.md) with turns of their own.
 No node saw all waiters, so every rule was a timeout. A function of over 8 s lost every conflict, a move gave up behind 15 holders, and commits without an id got 503 and wasted versions.
-The [guard against late transactions](bug-late-transaction.md) had cut blind writes of one key to about 250 a second.
+The [guard against late transactions](bugs/bug-late-transaction.md) had cut blind writes of one key to about 250 a second.
 
 **Design.** Every record passes the leader, so the leader keeps the leases as soft state (`ordering/rangelease`), and removes blocked records from each entry.
 Their gateways wait in the same queue, and propose the stored record again. Without a lease the cost is two mutex operations and one channel per entry, and nothing per record.
@@ -21,7 +21,7 @@ With leases elsewhere it is one binary search per written key.
 | A proposal that may already be in the log | Its resend passes all leases | A third outcome, "blocked or committed" |
 | A folder transaction that lost | A fast one first retries at the head of the folder's queue. Otherwise it takes that turn, then the lease | The lease alone, on paper: it aborts the turn's holder, which takes a lease and aborts the next. A lease for every retry: see the table |
 | How long does a client renew? | Four times its last attempt | Always 30 s: a function that writes into its own lease through another call would block itself that long |
-| A principal over its memory share | It runs without a lease. Its records passed, until [H37](bug-H37-slow-transaction-starves.md) | A refusal, which would make an advisory mechanism fail commits |
+| A principal over its memory share | It runs without a lease. Its records passed, until [H37](bugs/bug-H37-slow-transaction-starves.md) | A refusal, which would make an advisory mechanism fail commits |
 
 ## Guard groups
 
@@ -73,7 +73,7 @@ Outside `ordering`, the code is 940 lines shorter. The queue, its driver and the
   A write whose effect depends on its predecessor still runs alone: one with a condition, or one that adds or removes a bucket's marker. A lease would not help, since the wait for it must count as a stall too.
 - A commit without an id that takes over 1 s, by any cause, still gets 503 if its key was written meanwhile. With round trips of 104 ms, contended ones were granted after up to 0.94 s.
 - A waiter whose caller has vanished is still granted, and blocks its keys until its term ends.
-- Each event walks the queue, which is therefore bounded at about 4,000 leases. Further writers [wait outside it](bug-H37-slow-transaction-starves.md).
+- Each event walks the queue, which is therefore bounded at about 4,000 leases. Further writers [wait outside it](bugs/bug-H37-slow-transaction-starves.md).
 
 ## A canceled commit kept its lease
 

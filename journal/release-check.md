@@ -63,8 +63,8 @@ The one that fails is the known issue of gRPC's 4 MiB limit.
 
 ## Findings
 
-1. [A past time was refused as a future one](bug-past-time-called-future.md) after a pause or restart. Fixed in 729160f7.
-2. [A new object inherited the origin of the one that it replaced](bug-new-object-inherits-origin.md). Fixed in 729160f7.
+1. [A past time was refused as a future one](bugs/bug-past-time-called-future.md) after a pause or restart. Fixed in 729160f7.
+2. [A new object inherited the origin of the one that it replaced](bugs/bug-new-object-inherits-origin.md). Fixed in 729160f7.
 3. **Open: the repair after an emptied disk exceeded the checker's 2 minutes** in 5 of 6 Ledger runs, two of them on baf29123. Those runs ended there, without their final audit.
    Six writers overwrote inline bodies of 26 KB at about 4 MB/s, on shards of 128 KiB; in the later runs they paused 15 s into the repair. Reads and commits continued.
    In the run on 27b008b6 the new node had imported 319 MB, and its source was reading old inline values, so that repair was slow and not stuck. On ordinary directories one such repair took 58 s.

@@ -1,12 +1,12 @@
 # A required member instead of a raised quorum
 
 **Problem.** Storage nodes x0 and x1 share a zone, and y is alone in another. Each write must be in both zones, so the group's quorum was three of three.
-Any failure stopped writes until the leader had opened another group. [Each pause added a group](bug-members-5-pauses-add-blob-groups.md), and from six
+Any failure stopped writes until the leader had opened another group. [Each pause added a group](bugs/bug-members-5-pauses-add-blob-groups.md), and from six
 groups for each node on a crash delayed commits by over 2 s. So did any crash of y.
 
 | Option | Verdict |
 |---|---|
-| Any f+1 of more holders | There are no more holders, and x0 with x1 [loses data with their zone](bug-members-1-pause-puts-writes-in-one-zone.md) |
+| Any f+1 of more holders | There are no more holders, and x0 with x1 [loses data with their zone](bugs/bug-members-1-pause-puts-writes-in-one-zone.md) |
 | Standing groups of two | Their data stays at two copies |
 | Shrink a group during the pause, and extend it afterwards | A move takes two passes of the leader |
 | Two of three, of which one must be y | Chosen |

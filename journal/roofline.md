@@ -63,7 +63,7 @@ f424fbf spreads them over three gateways. No bisection was run; the experiment u
 fixes for memory and admission were the cost. They are about 9 µs.
 
 The features since f424fbf cost little without a retention: history 0.6 µs, fields 1 to 2 µs and 70 bytes of a bundle (22 after compression),
-restore fences and lineage checks 0.6 µs, commit times under 1 µs. But the [sectored tail marker](bug-L20-damaged-tail-marker.md) tripled the reported disk bytes.
+restore fences and lineage checks 0.6 µs, commit times under 1 µs. But the [sectored tail marker](bugs/bug-L20-damaged-tail-marker.md) tripled the reported disk bytes.
 
 ## Changes, each by itself
 

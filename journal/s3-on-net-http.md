@@ -17,7 +17,7 @@ Model-made checks on real processes found three faults with one cause, the HTTP 
 | net/http, with the head converted for versitygw | Chosen. Operations read the converted head too, so one parser decides what is signed and what is done |
 
 A write now reads its bucket before it reads or requests a byte of its body. A DeleteBucket before that read precedes the put for every observer
-of the gateway's responses. The arrival header, the TLS wrapper and the [comparison with a version sample](bug-put-survives-bucket-recreation.md) are gone.
+of the gateway's responses. The arrival header, the TLS wrapper and the [comparison with a version sample](bugs/bug-put-survives-bucket-recreation.md) are gone.
 A refused put with `Expect: 100-continue` no longer uploads its body.
 
 **Wrong guess.** net/http sends no status 100 for an empty body, which looked harmless. The AWS CLI then hung for 60 s on the next request of that connection,

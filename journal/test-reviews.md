@@ -265,7 +265,7 @@ planted defect and CI step. Each known-issue test of 7ff486d remains or has a su
 | Change | Verdict |
 |---|---|
 | `TestRewindPreservesAReplicaThatMayHaveRetainedCommits` was deleted, but the code that it tested remains | **Restored**, in the scenario that still preserves a replica |
-| The shared-zone test measures a put after a graceful stop | **A bug**, [since fixed](bug-crash-in-shared-zone.md). After a crash the put took 2.5 s |
+| The shared-zone test measures a put after a graceful stop | **A bug**, [since fixed](bugs/bug-crash-in-shared-zone.md). After a crash the put took 2.5 s |
 | The voter model stores 64-bit fingerprints with a random seed | **Restored**: exact keys, except with `-consensus.fullmodel`. CI runs both forms |
 | The journal read error test always commits during the error | **Restored** as `TestJournalReadErrorWithoutLaterCommitsKeepsItsHistory` |
 | On disks full of metadata, a recursive delete after 90 s replaced a single delete within 75 s | **Restored**: a single delete comes first, after 20 s and without a retry |
@@ -289,7 +289,7 @@ This review is model-made, by a model that wrote none of the changes. The change
 | Change | Verdict |
 |---|---|
 | Two date tests write their objects 6 s apart, not 5 s | Justified: the documented margin grew from 2 s to 6 s. The assertions are unchanged, and 6 s is the smallest interval that must match |
-| The workers of `TestPutsCommitBetweenTheLocksOfSlowTransactions` have a recursive write | **Weaker.** The bound on put latency under the old workload is **restored** as `TestPutsCommitBesideSlowTransactionsWithoutRecursiveWrites`. The other check fails there, with 1 slow commit instead of at least 2. That starvation is a [cost of the fix](bug-H8-disjoint-locks.md), and has no test |
+| The workers of `TestPutsCommitBetweenTheLocksOfSlowTransactions` have a recursive write | **Weaker.** The bound on put latency under the old workload is **restored** as `TestPutsCommitBesideSlowTransactionsWithoutRecursiveWrites`. The other check fails there, with 1 slow commit instead of at least 2. That starvation is a [cost of the fix](bugs/bug-H8-disjoint-locks.md), and has no test |
 | The expected failure that became `TestLateCommitUndoesNoPartialNameDelete` uses `acme/ab`, not `acme/a` | Justified: it fails as expected. The old case now passes, and is **restored** as `TestLateCommitUndoesNoDeleteOfAOneCharacterPartialName` |
 | A test that a rebuild cancels no extraction replaced `TestRebuildFinishesWhileDocumentsAreOverwritten` | **Weaker.** It fails without the fix with 2, 8 and 32 cores, but does not require a rebuild to end during writes. The old test is **restored in part**: it overwrites every 15 s, not 8 s, with extractions of 10 s. That form fails without the fix with 2 cores, but not with 32. The original failed 5 of 6 runs with 2 to 8 cores, 3 of 6 with 16, and none of 6 with 32. So overwrites that outpace extraction still delay a rebuild, and no test bounds that. It ended within 100 overwrites in 8 of 8 runs, and in 4 of 4 without the fix |
 | `runWithUndialableNode` calls `refuseDials`; the lost-upload test calls `runWithLostUploads` | As strict, with the same faults and assertions |
@@ -304,9 +304,9 @@ The changes that the table omits are as strict as before. Nobody else has checke
 
 | Change | Verdict |
 |---|---|
-| After a failure, `TestSpanningWritesAndSlowTransactionsAllCommit` lost `LimitRetriesToTimeout`, and its deadline doubled | **Weaker.** The deadline and the limit of the puts are **restored**: 60 runs took at most 169 of 300 s. The move was **a bug**, [since fixed](bug-H8-lock-waits-and-order.md) |
+| After a failure, `TestSpanningWritesAndSlowTransactionsAllCommit` lost `LimitRetriesToTimeout`, and its deadline doubled | **Weaker.** The deadline and the limit of the puts are **restored**: 60 runs took at most 169 of 300 s. The move was **a bug**, [since fixed](bugs/bug-H8-lock-waits-and-order.md) |
 | The slow-clock test has three voters, not one | **Narrower.** The old form fails, also with a real clock step. **Open bug**: `TestKnownIssueNativeWriteAfterTheSoleVotersClockStepsBackAnHour` |
-| The extraction memory tests let the child spill its buffers | **Weaker**, since spilling would hide new copies of a nested mail. **Restored** for that test. Without spilling, the large PDF file takes 534 MiB. That was a bug, [since fixed](bug-C7-index-memory.md) |
+| The extraction memory tests let the child spill its buffers | **Weaker**, since spilling would hide new copies of a nested mail. **Restored** for that test. Without spilling, the large PDF file takes 534 MiB. That was a bug, [since fixed](bugs/bug-C7-index-memory.md) |
 | After a recovery with an uncommitted entry, two storage nodes restart 30 s later | **Weaker** in timing, with more assertions. The simultaneous restart is **restored** as a second case of both tests |
 | The removal after a peer's restart cuts the power of both nodes | Another fault. The kill beside a graceful restart is **restored** as `TestRemovalAfterAGracefulPeerRestartNeedsNoForce` |
 | The small member gets one round of 64 MB, not four, once the gateway knows its size | The rounds are **restored**. The old form passes 3 of 3 runs, because every commit is refused. The time before that heartbeat is a known issue |
@@ -393,9 +393,9 @@ follow an API, or only add cases. No seed, timeout, bound or workload size of a 
 
 | Argument | Verdict |
 |---|---|
-| [L22](bug-L22-recovery-beside-later-voters.md): no rule prevents a second history after the operator's override | Holds. Its claim that no node deletes a commit that it has seen was **false**: a leader that was killed right after its reply had the commit only in its log. The same cause lost a token revocation. 5bdb202d fixed both |
-| [L24](bug-L24-image-from-before-growth.md): only a message can expose the image | Holds, and a request with the newer lineage got 503. The claim that a node with commits stops was **false** for the same cause, and its preserved directory could not be read. Since 4fa7463f it stops |
-| [L28](bug-L28-late-write-of-the-go-client.md): a blind write in `Transact` stays unguarded | A trade-off within the fault model, not an impossibility. On real processes the late write won, and lost with `WithKeyDependency`. No promise breaks, since an unknown outcome may commit later, within the conflict window. No single write undid a newer one in 320 cases |
+| [L22](bugs/bug-L22-recovery-beside-later-voters.md): no rule prevents a second history after the operator's override | Holds. Its claim that no node deletes a commit that it has seen was **false**: a leader that was killed right after its reply had the commit only in its log. The same cause lost a token revocation. 5bdb202d fixed both |
+| [L24](bugs/bug-L24-image-from-before-growth.md): only a message can expose the image | Holds, and a request with the newer lineage got 503. The claim that a node with commits stops was **false** for the same cause, and its preserved directory could not be read. Since 4fa7463f it stops |
+| [L28](bugs/bug-L28-late-write-of-the-go-client.md): a blind write in `Transact` stays unguarded | A trade-off within the fault model, not an impossibility. On real processes the late write won, and lost with `WithKeyDependency`. No promise breaks, since an unknown outcome may commit later, within the conflict window. No single write undid a newer one in 320 cases |
 | [R2](lost-voters.md): three nodes need an operator | Holds only for a fault beyond f, a lost disk beside an old one. The wait thus buys safety outside the fault model. A cluster of four nodes needed the step too. A second outage before the voter's replacement needs it again. After a false statement, `cluster resume` lost a commit, and it leaves no version gap |
 
 ### Two promises of 0.4.0
@@ -412,7 +412,7 @@ follow an API, or only add cases. No seed, timeout, bound or workload size of a 
 | Change | Verdict |
 |---|---|
 | `TestRepeatedInitCompletesAnInterruptedOne` replaces the test of the error's advice | Stricter: it demands a working cluster, for three sets of empty nodes. The advice remains for `CountFromOne`, and no test checks it |
-| It also replaces the expected failure of an interrupted initialization | **Narrower**: that demanded a commit without a second `cluster init`. [Justified](bug-shards-1-interrupted-init.md), since two lost disks look the same |
+| It also replaces the expected failure of an interrupted initialization | **Narrower**: that demanded a commit without a second `cluster init`. [Justified](bugs/bug-shards-1-interrupted-init.md), since two lost disks look the same |
 | `TestRepeatedInitDiscardsNoClusterThatHadALeader` is new | **Too weak** at a83a76a1. A mutant without the leader check of `listUnstartedMembers` passed, because the surviving node received the command and refused earlier. 6a948516 added a case whose first endpoint is empty, and the mutant now fails. Real processes refused in both orders |
 | Five cases of `TestLateWriteUndoesNoWriteOfAnotherClient` replace the expected failure of a late transaction | Stricter: the same delay, timeout and assertions, with a second timeout. All five fail on a mutant that sends no guard version |
 | Unit tests of eviction, page truncation and the wait for the heap replace `TestKnownIssueReplacedKeysExceedHalfOfTheMemory` | **Not as strict**. Each mechanism has a test, and a mutant that never waits fails one. But the bound of half the memory became one on the measured heap, and none of them bounds the total. That rests on [single measurements](index-memory-pressure.md) |
@@ -479,7 +479,7 @@ A model that wrote none of them judged two more changes weaker. Both are restore
 
 | Change | Restored form |
 |---|---|
-| The planted defect `acknowledge_before_bundle_sync` omitted the sync, where it had delayed it | [Both defects are planted](bug-CI12-planted-defect-races-the-power-cut.md) |
+| The planted defect `acknowledge_before_bundle_sync` omitted the sync, where it had delayed it | [Both defects are planted](bugs/bug-CI12-planted-defect-races-the-power-cut.md) |
 | `TestRewoundNodesKeepTheDroppedHistoryRunnable` ignored notices of `-uncommitted` copies after the deletion | It demands that neither kind remains |
 | `requireNativeKeys` ignored audit records in every test | Only the two tests that erase versions allow them |
 

@@ -25,7 +25,7 @@ the S3 gateway as a revocation does, and one wrong clock decides nothing.
 
 ## Recoveries
 
-A node used to [infer revocations](bug-SEC8-recovery-revives-token.md) from its stored map. It now appends each revoked id that it sees to files of its own,
+A node used to [infer revocations](bugs/bug-SEC8-recovery-revives-token.md) from its stored map. It now appends each revoked id that it sees to files of its own,
 without a limit, and a voter adds those of its table and its unapplied log. An id is never reused, so the node sends all of them to any
 other history, and needs no fork point. The inference remains for a node whose map is still that of an earlier release.
 

@@ -27,7 +27,7 @@ segments are removed.
 | Each record carries the segment's synced length (chosen) | 4 bytes per record; exact except for the last sync before a crash |
 
 Rotation and Close write the final length into the header, which also exposes a truncated file. Damage within the
-last sync before a crash was at first indistinguishable from a torn tail; see [bug-L12-damaged-last-record.md](bug-L12-damaged-last-record.md).
+last sync before a crash was at first indistinguishable from a torn tail; see [bug-L12-damaged-last-record.md](bugs/bug-L12-damaged-last-record.md).
 
 Binding checksums to the segment number alone was the first plan. A client could then upload bytes that form a valid
 record of a future segment, which a recycled file would replay. Each segment therefore also has a random salt. The

@@ -10,7 +10,7 @@ import (
 const originalVersionBytes = 8
 
 // GetOriginalVersion returns the version that identifies the value of e in the history. It differs from e.Version only
-// for an object that a restore has written again. See journal/bug-restore-adds-a-version.md.
+// for an object that a restore has written again. See journal/bugs/bug-restore-adds-a-version.md.
 func (e Entry) GetOriginalVersion() keyspace.Version {
 	var decoded Descriptor
 	if mayHaveOriginalVersion(e.Descriptor) && decoded.Decode(e.Descriptor) == nil {

@@ -27,11 +27,13 @@ const (
 	BaseClusterVersion ClusterVersion = 5
 	// ClusterVersion6 is that of release 0.6.0.
 	ClusterVersion6 ClusterVersion = 6
+	// ClusterVersion7 is that of release 0.7.0.
+	ClusterVersion7 ClusterVersion = 7
 )
 
 const (
 	oldestClusterVersion = BaseClusterVersion
-	latestClusterVersion = ClusterVersion6
+	latestClusterVersion = ClusterVersion7
 )
 
 // Support is a release, and the inclusive range of cluster versions at which a node of it can serve.

@@ -13,7 +13,7 @@ import (
 )
 
 // A restart with another cluster key may be a revocation of all tokens, or a wrong key file. So a return to their key leaves
-// them suspended until the operator confirms them. See journal/bug-KS8-old-key-undoes-revocation.md.
+// them suspended until the operator confirms them. See journal/bugs/bug-KS8-old-key-undoes-revocation.md.
 
 // updateKeySuspension returns next, which is input.Map or its successor, with the suspension that tokens needs.
 func updateKeySuspension(input placement.Input, next *topologypb.ClusterMap, tokens *tokentable.Table) *topologypb.ClusterMap {

@@ -15,7 +15,7 @@ import (
 )
 
 // A forced recovery may drop a revocation that only a silent member knows. So it suspends the existing tokens until each
-// member has committed its revocations in the new history, or the operator confirms them. See journal/bug-SEC8-recovery-revives-token.md.
+// member has committed its revocations in the new history, or the operator confirms them. See journal/bugs/bug-SEC8-recovery-revives-token.md.
 
 var confirmTokensMethod = transport.NewMethod[quirev1.ConfirmTokensRequest, quirev1.ConfirmTokensResponse]("controller.ConfirmTokens", transport.LaneRead)
 

@@ -14,7 +14,7 @@ import (
 
 // A cluster accepts no commit before its first leader has changed the map. So a directory that knows no later map holds
 // nothing, and a repeated InitCluster may empty it. A cluster with CountFromOne needs no such change, so its nodes must show
-// no commit either. Damage can hide one, so they keep their files in a dropped history. See journal/bug-shards-1-interrupted-init.md.
+// no commit either. Damage can hide one, so they keep their files in a dropped history. See journal/bugs/bug-shards-1-interrupted-init.md.
 
 var discardInitMethod = transport.NewMethod[membershippb.DiscardInitRequest, membershippb.Empty]("membership.DiscardInit", transport.LaneRead)
 

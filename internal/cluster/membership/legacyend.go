@@ -3,7 +3,7 @@ package membership
 import "github.com/cockroachdb/pebble/v2/vfs"
 
 // The log of a release before 0.5.0 has no wall times. Only the modification times of its files can expose a backward
-// clock step during the upgrade. See journal/bug-W8-unrecorded-date.md.
+// clock step during the upgrade. See journal/bugs/bug-W8-unrecorded-date.md.
 
 // GetLegacyEndMs returns Identity.LegacyEndMs.
 func (m *Member) GetLegacyEndMs() uint64 { return m.getIdentity().GetLegacyEndMs() }

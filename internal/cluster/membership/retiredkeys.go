@@ -9,7 +9,7 @@ import (
 )
 
 // A forced recovery may drop the retirement of a cluster key. A node that changes histories keeps refusing
-// that key, and repeats the retirement at its new leader. See journal/bug-recovery-revives-key.md.
+// that key, and repeats the retirement at its new leader. See journal/bugs/bug-recovery-revives-key.md.
 
 // GetPendingRetiredKeys returns Identity.PendingRetiredKeys.
 func (m *Member) GetPendingRetiredKeys() []uint64 { return m.getIdentity().GetPendingRetiredKeys() }

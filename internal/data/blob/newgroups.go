@@ -9,7 +9,7 @@ import (
 )
 
 // Not even an old image can have lost an item of a group that was created after the holder's start and its last damage.
-// The first members of such a group verify each other, although one of them has died. See journal/bug-new-group-on-a-dead-node.md.
+// The first members of such a group verify each other, although one of them has died. See journal/bugs/bug-new-group-on-a-dead-node.md.
 
 const newGroupsRetryDelay = time.Second
 

@@ -20,7 +20,7 @@ import (
 const latestVersion = math.MaxUint64
 
 // fenceHandler returns handler behind the fences of restores, unless its policy is exempt. It checks again after the
-// call, because a node may learn of a fence only with the call's snapshot. See journal/bug-W21-partial-restore.md.
+// call, because a node may learn of a fence only with the call's snapshot. See journal/bugs/bug-W21-partial-restore.md.
 func fenceHandler[Request, Response any](s *Server, methodName string, handler handlerFunc[Request, Response]) handlerFunc[Request, Response] {
 	if policies[methodName]&policyUnfenced != 0 {
 		return handler

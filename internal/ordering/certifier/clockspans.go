@@ -9,7 +9,7 @@ import (
 )
 
 // The clock spans tell which wall times have had commits, and so which of them a backward step of the clocks repeats.
-// No decision depends on them. See journal/bug-W8-unrecorded-date.md.
+// No decision depends on them. See journal/bugs/bug-W8-unrecorded-date.md.
 const (
 	// clockToleranceMs covers the order of concurrent proposals, and the skew of synchronized clocks.
 	clockToleranceMs = 2000

@@ -15,4 +15,4 @@ The leader suspects a member of such a group after 0.4 s of silence, and runs a 
 `TestCrashInASharedZoneDelaysWritesBriefly` allows 1 s of simulated time. A first threshold of 550 ms gave up to 827 ms, and the writer's next retry would have exceeded the limit.
 A pause of such a node now adds a group too. At first it also cancelled a move to that node (`TestOverdueHeartbeatCancelsNoMove`). The early reaction therefore stops at six groups for each node.
 
-A [required member](required-member.md) has replaced this fix, which left the crash of a zone's only storage node at over 2 s.
+A [required member](../required-member.md) has replaced this fix, which left the crash of a zone's only storage node at over 2 s.

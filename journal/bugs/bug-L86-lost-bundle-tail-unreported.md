@@ -3,7 +3,7 @@
 Listed as KL15 by a model-made review, and reproduced in a test. After a power loss, up to 256 KiB of synced batches could vanish from a holder without a report.
 Its start compares inventories with its peers, so a commit was lost only if that happened on all f+1 copies.
 
-**Cause.** To save a page in each sync, the log [deferred its header](apply-costs.md) to a file that is never synced. Only the header proves that the last records were synced.
+**Cause.** To save a page in each sync, the log [deferred its header](../apply-costs.md) to a file that is never synced. Only the header proves that the last records were synced.
 
 **Fix.** The bundle log writes its header after each sync again, and the next sync makes it durable. A start still reads the header that a killed 0.5.0 has deferred. The Raft log keeps deferring, since its tail markers prove its length.
 

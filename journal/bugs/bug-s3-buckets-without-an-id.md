@@ -16,4 +16,4 @@ The migration lists every prefix that has only native objects, once.
 **Regression.** A model-made test showed that valid puts then got `NoSuchBucket`, after a native recursive delete or a token's delete of the last object.
 The evidence is now a hidden key that only DeleteBucket writes, at the cost of one more write there (`TestWriteInProgressOutlivesDeletesOfObjects`).
 
-The gateway at first noted the bucket only after 8 KiB of a body: see [the change of its HTTP server](s3-on-net-http.md).
+The gateway at first noted the bucket only after 8 KiB of a body: see [the change of its HTTP server](../s3-on-net-http.md).

@@ -68,7 +68,7 @@ A sweep base now keeps only its set of documents once many of its pages are repl
 
 They were reverted. None holds the smallest node within its limit, they end leases early and delay the index, and the last also postponed the eviction that
 `TestPartitionAboveTheStateLimitIsEvictedUntilKeysAreDeleted` requires. A much lower limit would evict indexes that answer today.
-The pages are now [measured](index-memory-pressure.md).
+The pages are now [measured](../index-memory-pressure.md).
 
 ## Splits
 

@@ -35,5 +35,5 @@ A missing segment above the peers' bases is now a hole like a damaged record, wh
 | A lost tail marker | It may have named such a record. A flag for a cleanly closed log would cover only a stop by signal |
 | Both metadata files (`TestKnownIssueDamagedVoterWithTheLongestLogLeavesNoLeader`) | They alone say where the log starts, and whether earlier damage is unrepaired. A third copy only moves the limit |
 
-Such a voter now counts as a [lost one](lost-voters.md) where one more old image could hide no commit (KH4). So five voters return by themselves from all three cases, with the version gap of a resumption
+Such a voter now counts as a [lost one](../lost-voters.md) where one more old image could hide no commit (KH4). So five voters return by themselves from all three cases, with the version gap of a resumption
 (`TestFiveVotersReturnBesideADamagedLog`, which fails without that; five processes without one voter's tail markers returned in 3 of 3 rounds, each within 11 s). Three voters still wait, as [beside an empty disk](bug-L37-empty-disk-and-old-image.md): one old image would make it a silent loss.

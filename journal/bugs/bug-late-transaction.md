@@ -28,7 +28,7 @@ Keys written per second by blind `Transact` calls, from one client to three proc
 | 64, with one new key each | 4,372 to 10,296; median 8,411 | 5,685 to 7,573; median 6,724 |
 | 64, all with the same key | 4,238 to 12,039 | 163 to 315; none failed, and the slowest took 1.9 s |
 
-The second row was lower in six pairs of seven. One pair of profiles showed no cause, and the certifier below 4%. The last row has [since recovered in part](range-leases.md).
+The second row was lower in six pairs of seven. One pair of profiles showed no cause, and the certifier below 4%. The last row has [since recovered in part](../range-leases.md).
 
 A late transaction can still create a key that was absent throughout, after a recursive delete above it. That replaces no write, and a transaction that read the key does the same.
 Tombstones in every record would prevent it; `WithKeyDependency` adds them.

@@ -6,7 +6,7 @@ older keys.
 
 ## Cause
 
-EIO had been made equal to a failed checksum ([device-errors.md](device-errors.md)), and each repair began by discarding the
+EIO had been made equal to a failed checksum ([device-errors.md](../device-errors.md)), and each repair began by discarding the
 local copy. The tests damaged one node at a time, so a peer always had the data. An audit found the same order in most stores.
 
 | Path | Before | Now |

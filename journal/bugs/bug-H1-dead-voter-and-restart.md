@@ -6,7 +6,7 @@ suspended for 7 s. There was then no leader until the dead voter returned or an 
 ## Cause
 
 After a start or a suspend, a voter cannot tell its disk from an old image. Without a leader it waited for every other voter, since any of them may have been its only partner
-in a commit ([voter-recovery.md](voter-recovery.md), [suspend.md](suspend.md)).
+in a commit ([voter-recovery.md](../voter-recovery.md), [suspend.md](../suspend.md)).
 
 ## Fix
 

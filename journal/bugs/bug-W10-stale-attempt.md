@@ -2,7 +2,7 @@
 
 **Found by** a model-made test, after the manual had admitted it: in 400 calls the function ran about 240 times without the same client's acknowledged commit.
 
-**Cause.** To save a read round, a first read that took a [turn](home-replica.md) used the home's applied version. The client repeated the attempt if that mattered, but the function had
+**Cause.** To save a read round, a first read that took a [turn](../home-replica.md) used the home's applied version. The client repeated the attempt if that mattered, but the function had
 already run, and could log, panic or act on the old state.
 
 | Option | Result |

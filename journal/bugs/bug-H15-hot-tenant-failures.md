@@ -1,6 +1,6 @@
 # A hot tenant's transactions failed at peak
 
-**Found by** the benchmark on 59 machines at 25,000/s; see [hot-replicas.md](hot-replicas.md).
+**Found by** the benchmark on 59 machines at 25,000/s; see [hot-replicas.md](../hot-replicas.md).
 
 **Cause.** About a quarter of the hot nodes' time was useful work. Each fallback for a dead home also fired for a busy one: hedges, forwarded reads, and reads and commits without a turn, which then aborted.
 One stalled turn also made the predicted wait of a short queue exceed every deadline, and a retry could be charged to a node's budget without being sent.

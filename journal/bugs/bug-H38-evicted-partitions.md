@@ -30,7 +30,7 @@ A partition that loads again counts with its size at the eviction, so it is the 
 |---|---|
 | Move first, and split only if that fails | Rejected on paper. Two nodes with busy heaps would pass the partition back and forth |
 | A notice instead of a problem | Rejected. No alert fires for a notice, and searches are refused |
-| Pages on disk | Not built; see [the earlier entry](index-memory-pressure.md) |
+| Pages on disk | Not built; see [the earlier entry](../index-memory-pressure.md) |
 
 **Cost.** `healthy` is false while a partition is evicted, so a rolling restart that waits for it must look at `tolerated_failures`. The neighbors of a tenant that does not fit are refused until the splits have isolated it.
 A neighbor stays with it if the partition is below an eighth of the limit. The new report fields are ignored by 0.5.0 and never stored; a leader of 0.5.0 behaves as before.

@@ -1,6 +1,6 @@
 # KW6: after a wrong forward step of the clocks, `--at TIME` selected an earlier state
 
-**Found by** a model-made reading of [the commit times](extensible-formats.md), and reproduced in the simulation. The clocks stepped a day ahead and back. A time after the correction then resolved
+**Found by** a model-made reading of [the commit times](../extensible-formats.md), and reproduced in the simulation. The clocks stepped a day ahead and back. A time after the correction then resolved
 to the state before the step, so a `revert` to it would undo every write since.
 
 **Cause.** Commit times never decrease, so the commits after the correction have times a day ahead.

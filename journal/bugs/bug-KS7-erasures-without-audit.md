@@ -4,7 +4,7 @@
 
 **Cause.** Both are ordinary commits. An erasure stores no principal, and hidden keys have no history.
 
-**Fix.** The node runs a commit that erases a version or writes a versioning rule like an [administrative call](audit-log.md): its intent is durable first. That covers every protocol. The record has
+**Fix.** The node runs a commit that erases a version or writes a versioning rule like an [administrative call](../audit-log.md): its intent is durable first. That covers every protocol. The record has
 the bucket and the new duration. A successful erasure's record also stands for that principal's erasures in those buckets during up to a minute.
 A tester then got 500 records from 500 puts that a quota refused. After a failure, one `outcome_unknown` record now precedes all retries of that minute, and a success among them gets its own. The first version omitted the former, and a kill then hid an erasure.
 

@@ -1,6 +1,6 @@
 # KL14: an audit record was lost with one disk
 
-**Found by** a model-made reading of [the audit log](audit-log.md), which admitted it, and reproduced in the simulation. A revocation on full disks took effect, and its record existed only on the node that took the call.
+**Found by** a model-made reading of [the audit log](../audit-log.md), which admitted it, and reproduced in the simulation. A revocation on full disks took effect, and its record existed only on the node that took the call.
 
 **Cause.** A record that cannot commit waits in the node's spool.
 

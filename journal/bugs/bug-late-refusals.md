@@ -14,6 +14,6 @@ partitions, then showed five causes.
 **Rejected.** Shortening the calls after 4 s of timeouts: over a link with a longer round trip, no call would succeed again. Relaying proposals through
 another voter: the follower's replica would need a relayed log too, and Go clients already use the other nodes.
 
-**Cost.** With the default timeout, a Go call no longer outlasted an outage of 4 to 8 s; [that was undone](failure-scenarios.md#outages-of-4-to-10-s).
+**Cost.** With the default timeout, a Go call no longer outlasted an outage of 4 to 8 s; [that was undone](../failure-scenarios.md#outages-of-4-to-10-s).
 
 **Test.** `TestNodeWithoutALeaderRefusesEveryInterfaceInTime`.

@@ -14,7 +14,7 @@ and the next call decoded that again. This saturated the pacer, and each of up t
 A replica reads up to 1 MiB ahead and caches the page by key range. Reads inside it neither decode nor wait, and watches of one prefix share it.
 The read-ahead shrinks as unread pages fill the cache, so many readers do not multiply the work. Index builders and backfills take the same path.
 
-A larger share for the pacer was rejected, since it protects [hot replicas](hot-replicas.md). Omitting the size probe would not suffice:
+A larger share for the pacer was rejected, since it protects [hot replicas](../hot-replicas.md). Omitting the size probe would not suffice:
 one page of 512 KiB a second is fewer commits than this load writes.
 
 ## Tests and cost

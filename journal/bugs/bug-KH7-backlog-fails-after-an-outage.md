@@ -1,6 +1,6 @@
 # KH7, KH8: the backlog of an outage or an overload failed further transactions
 
-Model-made runs on [separate machines](failures-at-peak.md) failed 31,000 to 69,000 transactions after a restart of all nodes, and hundreds of thousands on [starved hosts](release-clusters.md).
+Model-made runs on [separate machines](../failures-at-peak.md) failed 31,000 to 69,000 transactions after a restart of all nodes, and hundreds of thousands on [starved hosts](../release-clusters.md).
 Five causes were found, in the simulator and on three processes. **KH7's are fixed. KH8 is partly open.** The runs on separate machines were not repeated.
 
 | Cause | Fix | Test, and its figure before and after |

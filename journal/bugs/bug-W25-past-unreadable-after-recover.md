@@ -2,7 +2,7 @@
 
 Found by a model-made tester. `cluster recover` ran after a crash under load. For each file that one of the last commits had replaced, `get --at TIME` and GetObject with the old version id failed for good.
 
-**Cause.** Both resolve to the version before the next write. The recovery keeps the last commits of the newest log but [refuses their versions](version-gaps.md), since the dropped history may have assigned them too.
+**Cause.** Both resolve to the version before the next write. The recovery keeps the last commits of the newest log but [refuses their versions](../version-gaps.md), since the dropped history may have assigned them too.
 
 **Fix.** Those states have aliases: the version n below the end of the gap names the state n commits before it. No other history uses those numbers. `ResolveTime` and `last_version` return aliases.
 Reads, pins, reverts, copies of versions, `changes` and `audit` resolve them, and the refusal of the original version names its alias. Everything else, such as a watch or a commit's snapshot, refuses both.

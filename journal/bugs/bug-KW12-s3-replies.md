@@ -1,6 +1,6 @@
 # KW12: replies that differed from S3's
 
-**Found by** Ceph's s3-tests, [as run for versioning](s3-versioning.md#cephs-s3-tests), and the first row by a model-made tester. Each reply was compared with the API reference in the AWS SDK for Go. The suite was not run again.
+**Found by** Ceph's s3-tests, [as run for versioning](../s3-versioning.md#cephs-s3-tests), and the first row by a model-made tester. Each reply was compared with the API reference in the AWS SDK for Go. The suite was not run again.
 
 | Reply | S3 | Now |
 |---|---|---|

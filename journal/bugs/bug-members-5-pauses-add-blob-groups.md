@@ -9,4 +9,4 @@ At six groups for each node the leader stops reacting early, and a crash delays 
 
 ## Fix
 
-Keeping the small group for the next pause was rejected on paper, since its data would stay at two copies. With a [required member](required-member.md), a pause adds no group.
+Keeping the small group for the next pause was rejected on paper, since its data would stay at two copies. With a [required member](../required-member.md), a pause adds no group.

@@ -4,7 +4,7 @@
 
 ## 64 ranges
 
-A record with at most 64 reads is checked in the certifier's serial stage ([large-records.md](large-records.md)). Each range moved the recent names and child folders of all its ancestors into the tree.
+A record with at most 64 reads is checked in the certifier's serial stage ([large-records.md](../large-records.md)). Each range moved the recent names and child folders of all its ancestors into the tree.
 With 16 ancestors for each range and 1,000 recent names in each, the 64 checks inserted 40 MB and took 198 ms on a busy machine.
 
 **Fix.** One range check moves at most 1,024 entries, and compares the others in place. The same checks took 15 to 54 ms, for names or child folders. Both figures are of the conflict history alone, not of a cluster.

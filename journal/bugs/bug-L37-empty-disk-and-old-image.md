@@ -3,7 +3,7 @@
 Found by a model-made tester, and listed before as a limit. Three voters and three storage nodes were killed right after a commit. One voter returned on an empty disk, and one on an old image.
 The voters returned by themselves, without the commit. Release 0.4.0 had waited.
 
-**Cause.** [With f lost disks](lost-voters.md), the voters relied on the storage nodes to expose an old image. Those sync a commit up to a second after its acknowledgement.
+**Cause.** [With f lost disks](../lost-voters.md), the voters relied on the storage nodes to expose an old image. Those sync a commit up to a second after its acknowledgement.
 
 **Fix.** The voters return by themselves only if one more old image could hide no commit: fewer than f disks are lost, in each configuration that may be in effect.
 Otherwise they wait for `cluster resume`. Five voters still return beside one empty disk. Each such return is also [fenced](bug-L38-versions-assigned-twice.md).

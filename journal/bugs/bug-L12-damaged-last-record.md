@@ -1,6 +1,6 @@
 # Damage to the last synced record passed for a torn tail
 
-[wal-format.md](wal-format.md) admitted it, and a model-made check of the known limits reproduced it. After a kill and one flipped
+[wal-format.md](../wal-format.md) admitted it, and a model-made check of the known limits reproduced it. After a kill and one flipped
 bit in the last Raft record, a cluster of one node answered 404 and used the version again. If the journal had the commit, the
 replica skipped the next acknowledged put. A damaged last chunk or batch went unreported.
 

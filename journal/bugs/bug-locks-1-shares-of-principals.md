@@ -1,6 +1,6 @@
 # Prefix locks had no total limit, and waits for turns had no principal
 
-**Found by** a model-made [audit](allocation-audit.md) and a reading of the code. Both showed in tests; neither was tried on real processes.
+**Found by** a model-made [audit](../allocation-audit.md) and a reading of the code. Both showed in tests; neither was tried on real processes.
 
 | Cause | Effect | Fix |
 |---|---|---|

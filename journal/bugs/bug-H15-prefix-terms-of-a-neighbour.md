@@ -17,4 +17,4 @@ That extrapolates to the timeout at over 20 billion terms in a partition. A map 
 
 **Tests.** `TestTermsOutsideTheScopeDoNotTimeOutAPrefix` and `TestRandomTermsOutsideTheScopeDoNotTimeOutAPrefix` failed before. See also `TestSkippingGroupsOmitsNoTermOfTheFilter` and `TestSkippingBlocksOmitsNoTermOfTheFilter`.
 
-Partitions that stayed `comparing` while members were down ([fleet.md](fleet.md)) did not show in `TestComparisonEndsWhileAMemberIsDown`, with one of three members down. A partition keeps that state while a body is unreadable, but now answers for all scopes without that body.
+Partitions that stayed `comparing` while members were down ([fleet.md](../fleet.md)) did not show in `TestComparisonEndsWhileAMemberIsDown`, with one of three members down. A partition keeps that state while a body is unreadable, but now answers for all scopes without that body.
