@@ -137,7 +137,7 @@ func (p *planner) countAssignments() map[topology.NodeID]*Assignment {
 		assignment := &counts[m.index]
 		// A replica keeps a range until a successor has its journal too. One that is down or stalled releases nothing.
 		hasJournal := len(m.HeldRanges) > 0
-		if !m.IsUp || m.Report.IsDiskStalled {
+		if *assignment == (Assignment{}) && (!m.IsUp || m.Report.IsDiskStalled) {
 			hasJournal = slices.ContainsFunc(p.shards, func(set *replicaSet) bool { return set.hasOnlyJournal(m) })
 		}
 		assignment.IsEmpty = *assignment == Assignment{} && !m.IsVoter && !hasJournal && !m.hasUncountedData()
