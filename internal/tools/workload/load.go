@@ -60,6 +60,7 @@ type LoadReport struct {
 	DurationSeconds  float64 `json:"duration_seconds"`
 	ObjectsPerSecond float64 `json:"objects_per_second"`
 	// IndexWaitSeconds is the time after the last write until the indexes had caught up and were rebalanced.
+	// It is 0 in a part that finished before another.
 	IndexWaitSeconds float64 `json:"index_wait_seconds"`
 }
 
@@ -108,6 +109,10 @@ func Load(ctx context.Context, backend Backend, options LoadOptions) (*LoadRepor
 	report.WrittenCount = writtenCount.Load()
 	report.DurationSeconds = time.Since(start).Seconds()
 	report.ObjectsPerSecond = divide(float64(report.WrittenCount), report.DurationSeconds)
+	// Only the last part to finish polls the status.
+	if isComplete, err := isLoadComplete(ctx, backend); err != nil || !isComplete {
+		return report, err
+	}
 	if err := waitForIndexes(ctx, backend); err != nil {
 		return nil, err
 	}

@@ -15,13 +15,13 @@ func MergeReports(parts []*Report) (*Report, error) {
 	if len(parts) == 1 {
 		return parts[0], nil
 	}
-	merged := *parts[0]
+	// Only the first part has the figures from the status.
+	merged := *parts[slices.IndexFunc(parts, func(part *Report) bool { return part.Part == Part{Count: len(parts)}.String() })]
 	merged.Part = Part{Count: 1}.String()
 	merged.Timeline, merged.OldSnapshots, merged.HotFolder, merged.Overload = nil, nil, nil, nil
 	merged.AuditReport, merged.SubstitutedCount, merged.UnknownOutcomeCount = AuditReport{AuditOK: true}, 0, 0
 	headline, others := newStatistics(3), map[string]*statistics{}
 	var clientCPUMicroseconds float64
-	var roundTrips []Milliseconds
 	merged.StageHistogram, merged.UsageReport = StageHistogram{}, UsageReport{}
 	for _, part := range parts {
 		err := headline.addReport(part.OperationReport)
@@ -36,9 +36,6 @@ func MergeReports(parts []*Report) (*Report, error) {
 		}
 		for index, sums := range part.StageHistogram {
 			merged.StageHistogram.addBucket(index, sums)
-		}
-		if part.RoundTrip != nil {
-			roundTrips = append(roundTrips, *part.RoundTrip)
 		}
 		merged.CounterRates = append(merged.CounterRates, part.CounterRates...)
 		merged.UsageProblems = append(merged.UsageProblems, part.UsageProblems...)
@@ -66,9 +63,6 @@ func MergeReports(parts []*Report) (*Report, error) {
 	}
 	if clientCPUMicroseconds > 0 {
 		merged.ClientCPUMicrosecondsPerCommit = new(divide(clientCPUMicroseconds, float64(headline.counts.AcknowledgedCount)))
-	}
-	if slices.Sort(roundTrips); len(roundTrips) > 0 {
-		merged.RoundTrip = &roundTrips[(len(roundTrips)-1)/2]
 	}
 	var err error
 	if merged.Timeline, err = mergeTimelines(parts); err != nil {

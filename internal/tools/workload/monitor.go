@@ -11,6 +11,8 @@ import (
 
 const (
 	statusTimeout = 2 * time.Second
+	// A status call is followed by a pause of at least statusPauseFactor times its duration, so that a slow leader gets fewer.
+	statusPauseFactor = 4
 	// lagGrowthLimit exceeds the noise that the age of the nodes' reports adds to the lag.
 	lagGrowthLimit Milliseconds = 500
 )
@@ -40,23 +42,25 @@ type lagSample struct {
 	lag    Milliseconds
 }
 
-// monitorCosts samples once a second, from the start to the end of the measured interval.
+// monitorCosts samples once a second, from the start to the end of the measured interval. Only the first part requests the status.
 func (r *runner) monitorCosts(ctx context.Context) {
 	if !lifetime.Sleep(ctx, r.options.Warmup-r.getElapsed()) {
 		return
 	}
 	startCPUTime, startCommitCount := getProcessCPUTime(), r.commitCount.Load()
 	source, hasStatus := r.backend.(StatusSource)
+	var nextStatusOffset time.Duration
 	for offset := r.options.Warmup; lifetime.Sleep(ctx, offset-r.getElapsed()); {
 		r.costs.clientCPUTime = getProcessCPUTime() - startCPUTime
 		r.costs.clientCommitCount = r.commitCount.Load() - startCommitCount
-		if hasStatus {
+		if callOffset := r.getElapsed(); hasStatus && r.options.Part.Index == 0 && (callOffset >= nextStatusOffset || offset == r.end) {
 			statusCtx, cancel := context.WithTimeout(ctx, statusTimeout)
 			// The counters are cumulative, so the next sample makes up for a failed one.
 			if status, err := source.GetStatus(statusCtx); err == nil {
 				r.costs.addStatus(status, r.getElapsed(), r.commitCount.Load())
 			}
 			cancel()
+			nextStatusOffset = r.getElapsed() + statusPauseFactor*(r.getElapsed()-callOffset)
 		}
 		if offset == r.end {
 			return

@@ -24,18 +24,18 @@ func getLatencyLimit(roundTrip *Milliseconds) Milliseconds {
 	return max(MinLatencyLimit, roundTripsPerLatencyLimit**roundTrip)
 }
 
-// measureRoundTrip returns the median duration of a TCP handshake with the servers of backend, or
-// nil if none completes. The kernel answers a handshake, so a slow server cannot raise its own limit.
-func measureRoundTrip(ctx context.Context, backend Backend) *Milliseconds {
-	source, hasAddresses := backend.(AddressSource)
-	if !hasAddresses {
-		return nil
+// measureRoundTrip sets roundTrip, in the first part, to the median duration of a TCP handshake with the
+// servers, unless none completes.
+func (r *runner) measureRoundTrip(ctx context.Context) {
+	source, hasAddresses := r.backend.(AddressSource)
+	if !hasAddresses || r.options.Part.Index != 0 {
+		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, roundTripTotalTimeout)
 	defer cancel()
 	addresses, err := source.ListServerAddresses(ctx)
 	if err != nil {
-		return nil
+		return
 	}
 	handshakes, dialer := newStatistics(3), net.Dialer{Timeout: roundTripProbeTimeout}
 	for ; len(addresses) > 0 && handshakes.counts.SucceededCount < roundTripSampleCount; addresses = addresses[1:] {
@@ -49,8 +49,7 @@ func measureRoundTrip(ctx context.Context, backend Backend) *Milliseconds {
 			_ = connection.Close()
 		}
 	}
-	if handshakes.counts.SucceededCount == 0 {
-		return nil
+	if handshakes.counts.SucceededCount > 0 {
+		r.roundTrip = new(handshakes.getPercentile(0.5))
 	}
-	return new(handshakes.getPercentile(0.5))
 }

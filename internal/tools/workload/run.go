@@ -1,7 +1,6 @@
 package workload
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -92,7 +91,7 @@ func Run(ctx context.Context, backend Backend, options RunOptions) (*Report, err
 	if err != nil {
 		return nil, err
 	}
-	r.roundTrip = measureRoundTrip(ctx, backend)
+	r.measureRoundTrip(ctx)
 	r.findCounterSources(ctx)
 	if options.ReadStartTime != nil {
 		if options.StartAt, err = options.ReadStartTime(ctx); err != nil {
@@ -106,7 +105,7 @@ func Run(ctx context.Context, backend Backend, options RunOptions) (*Report, err
 		}
 		// The surveys of other parts may have loaded the network during the first measurement.
 		if remaining > roundTripTotalTimeout && lifetime.Sleep(ctx, remaining-roundTripTotalTimeout) {
-			r.roundTrip = cmp.Or(measureRoundTrip(ctx, backend), r.roundTrip)
+			r.measureRoundTrip(ctx)
 		}
 		lifetime.Sleep(ctx, time.Until(options.StartAt))
 	}
@@ -159,8 +158,10 @@ func newRunner(ctx context.Context, backend Backend, options RunOptions) (*runne
 	if err != nil {
 		return nil, err
 	}
-	if err := waitForIndexes(ctx, backend); err != nil {
-		return nil, err
+	if options.Part.Index == 0 {
+		if err := waitForIndexes(ctx, backend); err != nil {
+			return nil, err
+		}
 	}
 	if r.scenario, err = r.newScenario(); err != nil {
 		return nil, err

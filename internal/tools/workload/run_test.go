@@ -9,6 +9,7 @@ import (
 	"path"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -178,15 +179,53 @@ func TestClosedLoop(t *testing.T) {
 
 func TestLatencyIncludesQueueing(t *testing.T) {
 	testLoadedStore(t, func(t *testing.T, backend *memorybackend.Backend) {
-		// One worker serves 500/s, so the arrival at time x waits until 2x.
+		// One worker serves 500/s, so the half that is left at the end waits for up to 4 s.
 		options := getRunOptions(1000, 2*time.Second)
 		options.MaxInFlight = 1
 		report := runAudited(t, backend, options)
 		checkNear(t, "committed_per_second", report.CommittedPerSecond, 500, 0.02)
-		checkNear(t, "p50_ms", report.P50, 1000, 0.1)
+		checkNear(t, "p99_ms", report.P99, 3920, 0.1)
 		options.OperationTimeout = 100 * time.Millisecond
 		if report := runAudited(t, backend, options); report.P99 != workload.InfiniteLatency || report.IsSustained {
 			t.Errorf("p99_ms is %v with %d timeouts, expected infinite", report.P99, report.FailedCount)
+		}
+	})
+}
+
+func TestOverloadedQueueServesNewestArrivals(t *testing.T) {
+	testLoadedStore(t, func(t *testing.T, backend *memorybackend.Backend) {
+		// In the order of arrival, every success would have waited for almost the whole timeout.
+		options := getRunOptions(1500, 3*time.Second)
+		options.MaxInFlight, options.OperationTimeout = 1, 200*time.Millisecond
+		report := runAudited(t, backend, options)
+		checkNear(t, "committed_per_second", report.CommittedPerSecond, 500, 0.02)
+		checkNear(t, "arrivals with a result", report.SucceededCount+report.FailedCount+report.ShortCount, 4500, 0.05)
+		options.Rate = 600
+		if report := runAudited(t, backend, options); report.P50 > 10 || report.FailedCount == 0 {
+			t.Errorf("p50_ms is %v with %d failures, expected at most 10 with some failures", report.P50, report.FailedCount)
+		}
+	})
+}
+
+// slowStatusBackend counts the status calls, each of which takes latency.
+type slowStatusBackend struct {
+	*memorybackend.Backend
+	latency   time.Duration
+	callCount atomic.Int64
+}
+
+func (b *slowStatusBackend) GetStatus(ctx context.Context) (workload.ServerStatus, error) {
+	b.callCount.Add(1)
+	time.Sleep(b.latency)
+	return b.Backend.GetStatus(ctx)
+}
+
+func TestStatusCallsDoNotGrowWithPartsOrLatency(t *testing.T) {
+	testLoadedStore(t, func(t *testing.T, backend *memorybackend.Backend) {
+		for latency, expectedCount := range map[time.Duration]float64{0: 11, time.Second: 3} {
+			counting := &slowStatusBackend{Backend: backend, latency: latency}
+			runAndMergeParts(t.Context(), t, counting, getRunOptions(50, 10*time.Second), 4)
+			checkNear(t, "status calls", counting.callCount.Load(), expectedCount, 0)
 		}
 	})
 }

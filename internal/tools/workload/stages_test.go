@@ -14,7 +14,7 @@ func TestSlowestStagesCoverOnlyTheSlowestTransactions(t *testing.T) {
 	}
 	histogram.addResult(10*unit, 110*unit, result{attemptCount: 3, startedAt: 20 * unit, firstReadAt: 40 * unit, lastReadAt: 70 * unit})
 	// A failure ranks above every success, however short it is.
-	histogram.addResult(unit, unit, result{err: errQueueFull})
+	histogram.addResult(unit, unit, result{err: errDropped})
 	expected := StageTimes{Count: 2, Queue: 5, Read: 10, Retry: 15, Commit: 20, AttemptCount: 1.5}
 	if actual := histogram.getSlowestMeans(slowestFraction); *actual != expected {
 		t.Errorf("got %+v, expected %+v", *actual, expected)
