@@ -67,7 +67,7 @@ type batcher struct {
 	homeMeter       *homebalance.Meter
 	blobs           *blob.Client
 	proposer        *proposer
-	background      *throttle.Limiter
+	background      throttle.Budget
 	metrics         *metrics
 	slots, bulkSlot chan struct{}
 	// duration is the time to store and certify a batch.

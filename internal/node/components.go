@@ -48,12 +48,6 @@ const (
 // stateDirectories are the subdirectories that belong to one identity.
 var stateDirectories = []string{voterDirectory, blobDirectory, shardDirectory, shard.GetRewoundDirectory(shardDirectory), indexDirectory}
 
-// Bounds of the rate of background work, in bytes per second.
-const (
-	minBackgroundRate = 8 << 20
-	maxBackgroundRate = 256 << 20
-)
-
 // runMember starts the components, and then follows the node's entry in the map until ctx ends.
 func (n *Node) runMember(ctx context.Context) error {
 	identity, err := n.member.WaitForIdentity(ctx)
@@ -79,7 +73,7 @@ func (n *Node) runMember(ctx context.Context) error {
 	env := environment.Environment{
 		NodeID: identity.NodeId, FS: n.config.FS, Disk: n.disk, View: view, Peers: topology.NewPeers(view, pool), Server: n.peerServer,
 		Logger: n.config.Logger.With("node", identity.NodeId), Metrics: n.registry, MemoryBytes: n.config.MemoryBytes,
-		Background: throttle.NewAdaptiveLimiter(minBackgroundRate, maxBackgroundRate), OnFatal: n.recordError, Clock: n.config.Clock,
+		Background: throttle.NewBudget(), OnFatal: n.recordError, Clock: n.config.Clock,
 		Processors: processor.NewPool(runtime.GOMAXPROCS(0)), Scheduler: n.public.GetScheduler(),
 	}
 	fence := n.member.NewFence(env, pool)

@@ -32,7 +32,7 @@ type Environment struct {
 	Logger *slog.Logger
 	// Metrics may be nil.
 	Metrics    prometheus.Registerer
-	Background *throttle.Limiter
+	Background throttle.Budget
 	// Processors bounds the processors of index work. It may be nil.
 	Processors *processor.Pool
 	// Scheduler limits the principals that slow the others. It may be nil.

@@ -154,7 +154,7 @@ func (s *chunkStore) removePacks(ctx context.Context, victims []packUsage) error
 			for ; count < min(len(entries), indexBatchEntries) && byteCount < MaxChunkBytes; count++ {
 				byteCount += int(entries[count].position.Length)
 			}
-			if err := s.env.Background.WaitForBytes(ctx, byteCount); err != nil {
+			if err := s.env.Background.Maintenance.WaitForBytes(ctx, byteCount); err != nil {
 				return err
 			}
 			isComplete, err := s.relocateChunks(entries[:count])

@@ -191,7 +191,7 @@ func (c inventoryCopier) copyBucket(ctx context.Context, bucket uint64) error {
 		}
 		ids, err := decodeItemIDs(page.Ids)
 		if err == nil {
-			err = c.holder.env.Background.WaitForBytes(ctx, len(page.Ids))
+			err = c.holder.env.Background.Repair.WaitForBytes(ctx, len(page.Ids))
 		}
 		if err == nil {
 			err = c.copyMissingItems(ctx, ids)
@@ -232,7 +232,7 @@ func (c inventoryCopier) copyMissingItems(ctx context.Context, ids []itemID) err
 		}
 		examinedCount, byteCount, err := c.copyItems(ctx, ids[:min(len(ids), fetchCount)], maxUnreservedBatchBytes)
 		if err == nil {
-			err = h.env.Background.WaitForBytes(ctx, byteCount)
+			err = h.env.Background.Repair.WaitForBytes(ctx, byteCount)
 		}
 		if err != nil {
 			return err

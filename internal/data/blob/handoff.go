@@ -140,7 +140,7 @@ func (s inventorySender) checkUndamaged(ids []itemID) error {
 // callHandOff stores items on the target, and returns those of offeredIDs that it lacks.
 func (s inventorySender) callHandOff(ctx context.Context, offeredIDs []itemID, items []*blobpb.Item) ([]itemID, error) {
 	request := &blobpb.HandOffRequest{GroupId: s.group.Id, GroupEpoch: s.group.Epoch, Kind: s.kind, OfferedIds: appendItemIDs(nil, offeredIDs...), Items: items}
-	if err := s.holder.env.Background.WaitForBytes(ctx, request.SizeVT()); err != nil {
+	if err := s.holder.env.Background.Repair.WaitForBytes(ctx, request.SizeVT()); err != nil {
 		return nil, err
 	}
 	response, err := callWithTimeout(ctx, handOffMethod.Call, s.target, request)

@@ -130,7 +130,7 @@ func (h *Holder) scrubItem(ctx context.Context, store inventory, groupID uint64,
 		err = limiter.WaitForBytes(ctx, cost)
 	}
 	if err == nil {
-		err = h.env.Background.WaitForBytes(ctx, cost)
+		err = h.env.Background.Maintenance.WaitForBytes(ctx, cost)
 	}
 	return err
 }

@@ -79,7 +79,7 @@ func (s *chunkStore) sweepRange(ctx context.Context, groupID, leaseFloor uint64,
 				start, scannedCount = pageStart, listPageItems
 			}
 		}
-		if err := s.env.Background.WaitForBytes(ctx, scannedCount*chunkKeyBytes); err != nil {
+		if err := s.env.Background.Maintenance.WaitForBytes(ctx, scannedCount*chunkKeyBytes); err != nil {
 			return sweptCount, err
 		}
 	}

@@ -83,7 +83,7 @@ func (c *Collector) fetchMarks(ctx context.Context, sweep *collectorpb.SweepRequ
 			visit(group.GroupId, ids)
 			offset += uint64(len(ids))
 		}
-		if err := c.config.Background.WaitForBytes(ctx, int(offset-pageOffset)*decodedIDBytes); err != nil || response.IsLast {
+		if err := c.config.Background.Maintenance.WaitForBytes(ctx, int(offset-pageOffset)*decodedIDBytes); err != nil || response.IsLast {
 			return err
 		}
 	}

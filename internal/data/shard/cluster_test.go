@@ -121,9 +121,11 @@ type testCluster struct {
 	epoch      uint64
 	watermarks *topologypb.Watermarks
 	background *throttle.Limiter
-	options    Options
-	replicas   map[topology.NodeID]*Replica
-	routers    map[topology.NodeID]*Router
+	// budget replaces background if that is nil.
+	budget   throttle.Budget
+	options  Options
+	replicas map[topology.NodeID]*Replica
+	routers  map[topology.NodeID]*Router
 }
 
 // runCluster runs test in a synctest bubble with nodes 1 to nodeCount.
@@ -186,7 +188,9 @@ func (c *testCluster) truncateFeed(floor keyspace.Version) {
 
 func (c *testCluster) openReplica(id topology.NodeID) {
 	env := c.Environments[id]
-	env.Background = c.background
+	if env.Background = c.budget; c.background != nil {
+		env.Background = throttle.Budget{Repair: c.background, Maintenance: c.background}
+	}
 	replica, err := RecoverReplica(env, replicaDirectory, c.options)
 	if err != nil {
 		c.t.Fatal(err)

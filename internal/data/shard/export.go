@@ -137,7 +137,7 @@ func (r *Replica) scanExport(ctx context.Context, scope exportScope, visit func(
 			cursor = store.Cursor{Key: entry.Key, Version: entry.Version}
 			byteCount += store.GetEntryBytes(entry)
 		}
-		if err := r.env.Background.WaitForBytes(ctx, byteCount); err != nil {
+		if err := r.env.Background.Maintenance.WaitForBytes(ctx, byteCount); err != nil {
 			return err
 		}
 		isDone = isLastPage

@@ -93,7 +93,7 @@ func (r *Replica) readWholeRange(ctx context.Context, scope exportScope) error {
 		for _, entry := range entries {
 			cursor, byteCount = store.Cursor{Key: entry.Key, Version: entry.Version}, byteCount+store.GetEntryBytes(entry)
 		}
-		if err := errors.Join(err, r.env.Background.WaitForBytes(ctx, byteCount)); err != nil || isDone {
+		if err := errors.Join(err, r.env.Background.Repair.WaitForBytes(ctx, byteCount)); err != nil || isDone {
 			return err
 		}
 	}

@@ -89,17 +89,17 @@ func TestPinnedListingPassesManyLaterKeysOnASlowDisk(t *testing.T) {
 }
 
 func TestServedReadsLowerTheBackgroundRate(t *testing.T) {
-	const minRate, maxRate = 8 << 20, 256 << 20
+	maxRate := throttle.NewBudget().Maintenance.GetRate()
 	for _, routerID := range []topology.NodeID{1, 2} {
 		for _, isList := range []bool{false, true} {
 			t.Run(fmt.Sprintf("router=%d,list=%t", routerID, isList), func(t *testing.T) {
 				runCluster(t, 2, []shardSpec{newShard("", 1)}, func(t *testing.T, c *testCluster) {
-					c.background = throttle.NewAdaptiveLimiter(minRate, maxRate)
+					c.budget = throttle.NewBudget()
 					c.startNode(1, c.stopNode(1))
 					c.put("a", "body")
 					c.waitUntilConverged()
 					for range 50 {
-						err := c.background.WaitForBytes(t.Context(), 4<<20)
+						err := c.budget.Maintenance.WaitForBytes(t.Context(), 4<<20)
 						if err == nil && isList {
 							_, err = c.routers[routerID].List(t.Context(), c.log.getVersion(), ListOptions{Range: keyspace.FullRange})
 						} else if err == nil {
@@ -109,8 +109,8 @@ func TestServedReadsLowerTheBackgroundRate(t *testing.T) {
 							t.Fatal(err)
 						}
 					}
-					if actual := c.background.GetRate(); actual > maxRate/2 {
-						t.Errorf("the background rate is %.0f, expected at most %d", actual, maxRate/2)
+					if actual := c.budget.Maintenance.GetRate(); actual > maxRate/2 {
+						t.Errorf("the background rate is %.0f, expected at most %.0f", actual, maxRate/2)
 					}
 				})
 			})

@@ -51,9 +51,9 @@ func (r *Replica) takeRepairCredit(byteCount int) int {
 // waitForTransferBytes paces byteCount bytes of a transfer of the shard of key to the node target.
 func (r *Replica) waitForTransferBytes(ctx context.Context, target topology.NodeID, key string, byteCount int) error {
 	if r.isRepairTransfer(target, key) {
-		byteCount /= reseedRateFactor
+		return r.env.Background.Repair.WaitForBytes(ctx, byteCount/reseedRateFactor)
 	}
-	return r.env.Background.WaitForBytes(ctx, byteCount)
+	return r.env.Background.Maintenance.WaitForBytes(ctx, byteCount)
 }
 
 // waitForBackfillBytes paces byteCount bytes of a backfill, which pauses while the replica reseeds a range.
@@ -62,7 +62,7 @@ func (r *Replica) waitForBackfillBytes(ctx context.Context, byteCount int) error
 		state := r.ranges.Load()
 		imported := state.tracked.Subtract(state.held)
 		if len(imported) == 0 || !r.isListedAsReplica(r.env.NodeID, imported[0].Start) || !lifetime.Sleep(ctx, maintenanceInterval) {
-			return r.env.Background.WaitForBytes(ctx, byteCount)
+			return r.env.Background.Maintenance.WaitForBytes(ctx, byteCount)
 		}
 	}
 }

@@ -57,7 +57,7 @@ func (l *lineage) advanceErasure(ctx context.Context, pass *erasurePass) error {
 		}
 		pass.rewrittenBytes += input[0].GetByteCount()
 		defer l.diskSignal.Send()
-		return l.mergeSegments(ctx, input, generationstore.NewFileName("segment"), l.host.config.Background)
+		return l.mergeSegments(ctx, input, generationstore.NewFileName("segment"), l.host.config.Background.Maintenance)
 	}
 	l.runLocked(func() { l.erasedPurgeTimeMs, l.isPersistUrgent = pass.purgeTimeMs, true })
 	*pass = erasurePass{earliestStartTime: time.Now().Add(min(time.Duration(pass.rewrittenBytes/meanRewriteRate)*time.Second, maxErasurePause))}

@@ -63,14 +63,14 @@ func (l *lineage) writeFallback(ctx context.Context, g *generation.Generation, k
 	}
 	l.mutex.Unlock()
 	if len(inputs) > 0 {
-		merged, err := l.writeMergedSegment(ctx, inputs, unstored, generationstore.NewFileName("segment"), l.host.config.Background)
+		merged, err := l.writeMergedSegment(ctx, inputs, unstored, generationstore.NewFileName("segment"), l.host.config.Background.Maintenance)
 		if err != nil {
 			return nil, err
 		}
 		merged.Release()
 		stored.Segments = append(stored.Segments, merged.file)
 	}
-	stored.Bindings, err = l.directory.WriteFile(ctx, l.host.config.Background, generationstore.NewFileName("bindings"), set.Encode)
+	stored.Bindings, err = l.directory.WriteFile(ctx, l.host.config.Background.Maintenance, generationstore.NewFileName("bindings"), set.Encode)
 	return stored, err
 }
 

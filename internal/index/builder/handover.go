@@ -56,7 +56,7 @@ func (l *lineage) prepareHandover(ctx context.Context) error {
 	fallbackRanges := l.appendFallbackRanges(nil)
 	if set := l.getCheckpoint().Bindings; !l.hasUnpersistedState() {
 		l.retainHandoverBindings(set)
-	} else if err := l.persistGeneration(ctx, l.host.config.Background, false); err != nil {
+	} else if err := l.persistGeneration(ctx, l.host.config.Background.Maintenance, false); err != nil {
 		return err
 	}
 	// A queue may begin or end during the persist.

@@ -80,7 +80,7 @@ func (l *lineage) mergeFiles(ctx context.Context) error {
 	if len(inputs) == 0 {
 		return nil
 	}
-	err := l.mergeSegments(ctx, inputs, generationstore.NewFileName("segment"), l.host.config.Background)
+	err := l.mergeSegments(ctx, inputs, generationstore.NewFileName("segment"), l.host.config.Background.Maintenance)
 	if err == nil {
 		l.diskSignal.Send()
 	}

@@ -43,11 +43,11 @@ func (l *lineage) maintainDisk(ctx context.Context) {
 		case handover == handoverRequested:
 			err = l.prepareHandover(ctx)
 		case handover == handoverNone && l.isPersistDue(time.Since(persistedAt)):
-			if err = l.persistGeneration(ctx, l.host.config.Background, true); err == nil {
+			if err = l.persistGeneration(ctx, l.host.config.Background.Maintenance, true); err == nil {
 				persistedAt = time.Now()
 			}
 		case l.isFlushDue():
-			err = l.flushSegments(ctx, l.host.config.Background, l.tracker.GetNewestCheckpoint)
+			err = l.flushSegments(ctx, l.host.config.Background.Maintenance, l.tracker.GetNewestCheckpoint)
 		}
 		if err == nil && l.getHandoverState() == handoverNone {
 			err = errors.Join(l.mergeFiles(ctx), l.advanceErasure(ctx, &erasure))

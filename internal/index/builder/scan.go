@@ -128,7 +128,7 @@ func (s *snapshotScan) readPage(ctx context.Context) error {
 // the journal or from its pin.
 func (s *snapshotScan) waitForThrottle(ctx context.Context, byteCount int) error {
 	for ; byteCount > 0; byteCount -= throttleStepBytes {
-		if err := s.lineage.host.config.Background.WaitForBytes(ctx, min(byteCount, throttleStepBytes)); err != nil {
+		if err := s.lineage.host.config.Background.Maintenance.WaitForBytes(ctx, min(byteCount, throttleStepBytes)); err != nil {
 			return err
 		}
 		if err := s.pin.renewIfDue(ctx); err != nil {

@@ -35,7 +35,7 @@ func (f *fixture) openExternalHost(env environment.Environment, limiter *throttl
 	clusterMap.Epoch++
 	clusterMap.IndexPartitions = []*topologypb.IndexPartition{newPartition(externalID, "", keyspace.MaxBound, externalID, 0)}
 	env.View.SetMap(topology.NewMap(clusterMap))
-	env.NodeID, env.FS, env.Background, env.Logger = externalID, vfs.NewMem(), limiter, slog.New(slog.NewTextHandler(f.t.Output(), nil))
+	env.NodeID, env.FS, env.Background.Maintenance, env.Logger = externalID, vfs.NewMem(), limiter, slog.New(slog.NewTextHandler(f.t.Output(), nil))
 	env.Server = transport.NewServer(env.Logger)
 	catalog = generation.NewCatalog()
 	blobs, leader := blob.NewClient(env, nil), sequencer.NewClient(env)

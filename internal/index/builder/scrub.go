@@ -26,7 +26,7 @@ func (l *lineage) checkFiles(ctx context.Context, isThorough bool) {
 	isSuspected := l.isCorruptionSuspected.Swap(false)
 	isIntact := func(file *builderpb.File) bool {
 		return l.directory.HasFile(file) &&
-			(!isThorough && !isSuspected || l.directory.ReadFile(ctx, l.host.config.Background, file, io.Discard) == nil || ctx.Err() != nil)
+			(!isThorough && !isSuspected || l.directory.ReadFile(ctx, l.host.config.Background.Maintenance, file, io.Discard) == nil || ctx.Err() != nil)
 	}
 	l.mutex.Lock()
 	manifest, onDisk := l.manifest, l.selectSegmentsLocked(func(entry *textSegment) bool { return !entry.IsInMemory() })

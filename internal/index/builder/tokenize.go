@@ -123,7 +123,7 @@ func (l *lineage) tokenizeBatch(ctx context.Context, jobs []tokenizerJob, maxDur
 	slices.SortFunc(jobs, func(a, b tokenizerJob) int { return cmp.Compare(a.document, b.document) })
 	var limiter *throttle.Limiter
 	if slices.ContainsFunc(jobs, func(job tokenizerJob) bool { return job.isBackfill }) {
-		limiter = l.host.config.Background
+		limiter = l.host.config.Background.Maintenance
 	}
 	built, attemptedCount, err := l.buildSegment(ctx, jobs, limiter, maxDuration)
 	isIndexed := func(job tokenizerJob) bool { return built != nil && built.GetDocuments().Contains(job.document) }

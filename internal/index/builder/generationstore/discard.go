@@ -67,7 +67,7 @@ func (s *Store) shrinkFile(ctx context.Context, path string) error {
 		return err
 	}
 	for size := info.Size(); size > 0 && err == nil; size -= truncateStepBytes {
-		if err = s.env.Background.WaitForBytes(ctx, truncateStepBytes/freeCostDivisor); err == nil {
+		if err = s.env.Background.Maintenance.WaitForBytes(ctx, truncateStepBytes/freeCostDivisor); err == nil {
 			err = truncateFile(file, max(0, size-truncateStepBytes))
 		}
 	}

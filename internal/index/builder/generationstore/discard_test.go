@@ -21,7 +21,7 @@ func TestDiscardedFileShrinksGradually(t *testing.T) {
 	path := t.TempDir()
 	synctest.Test(t, func(t *testing.T) {
 		limiter := throttle.NewLimiter(truncateStepBytes / freeCostDivisor)
-		store := &Store{path: path, env: environment.Environment{FS: vfs.Default, Logger: slog.Default(), Background: limiter}}
+		store := &Store{path: path, env: environment.Environment{FS: vfs.Default, Logger: slog.Default(), Background: throttle.Budget{Maintenance: limiter}}}
 		requireNoError := func(err error) {
 			t.Helper()
 			if err != nil {

@@ -46,7 +46,7 @@ func (s *Store) handleRead(ctx context.Context, request *builderpb.ReadFileReque
 		return &builderpb.ReadFileResponse{}, nil
 	}
 	data := make([]byte, min(transferPieceBytes, uint64(info.Size())-request.Offset))
-	if err := s.env.Background.WaitForBytes(ctx, len(data)); err != nil {
+	if err := s.env.Background.Maintenance.WaitForBytes(ctx, len(data)); err != nil {
 		return nil, err
 	}
 	byteCount, err := input.ReadAt(data, int64(request.Offset))
@@ -76,7 +76,7 @@ func (d *Directory) CopyGeneration(ctx context.Context, source Source, trusted [
 			return err
 		}
 		isTrusted := slices.ContainsFunc(trusted, func(other *builderpb.File) bool { return other.Name == file.Name })
-		if d.HasFile(file) && (isTrusted || d.verifyAndSyncFile(ctx, d.store.env.Background, file) == nil) {
+		if d.HasFile(file) && (isTrusted || d.verifyAndSyncFile(ctx, d.store.env.Background.Maintenance, file) == nil) {
 			continue
 		}
 		hasChanged = true
@@ -146,7 +146,7 @@ func (d *Directory) copyFile(ctx context.Context, source Source, expected *build
 	if source.Node == env.NodeID && d.fs.Link(d.store.GetDirectory(source.Location).GetPath(expected.Name), path) == nil || d.linkLocalCopy(ctx, expected) {
 		return nil
 	}
-	actual, err := d.WriteFile(ctx, env.Background, expected.Name, func(output io.Writer) error {
+	actual, err := d.WriteFile(ctx, env.Background.Maintenance, expected.Name, func(output io.Writer) error {
 		for offset := uint64(0); offset < expected.Size; {
 			callContext, cancel := context.WithTimeout(ctx, transferTimeout)
 			request := &builderpb.ReadFileRequest{Location: source.Location.Encode(), Name: expected.Name, Offset: offset}
