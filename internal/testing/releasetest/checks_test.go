@@ -67,7 +67,9 @@ func checkSearches(c *cluster, client *quire.Client, bodies map[string][]byte) {
 		requireNoError(c.t, err)
 		var keys []string
 		for _, hit := range answer.Hits {
-			keys = append(keys, hit.Key)
+			if !strings.HasPrefix(hit.Key, recorderPrefix) {
+				keys = append(keys, hit.Key)
+			}
 		}
 		slices.Sort(keys)
 		if expected := slices.DeleteFunc(slices.Sorted(maps.Keys(bodies)), func(key string) bool { return !search.isHit(key) }); !slices.Equal(keys, expected) {
@@ -162,11 +164,13 @@ func collectGarbage(c *cluster) {
 }
 
 // checkLogs detects a node that rejects a file and copies the data from its peers, which no read would reveal.
-func checkLogs(c *cluster) {
-	for index := range c.roles {
-		for line := range bytes.Lines(c.readFile(fmt.Sprintf("%s-node-%d.log", currentRelease, index))) {
-			if bytes.Contains(line, []byte("level=ERROR")) {
-				c.t.Errorf("node %d logged %s", index, line)
+func checkLogs(c *cluster, releases ...string) {
+	for _, release := range releases {
+		for index := range c.roles {
+			for line := range bytes.Lines(c.readFile(fmt.Sprintf("%s-node-%d.log", release, index))) {
+				if bytes.Contains(line, []byte("level=ERROR")) {
+					c.t.Errorf("node %d of release %s logged %s", index, release, line)
+				}
 			}
 		}
 	}

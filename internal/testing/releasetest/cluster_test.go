@@ -122,19 +122,30 @@ func (c *cluster) startProgram(logName, program string, arguments ...string) *ex
 	return command
 }
 
-// startNodes starts every node that is stopped.
-func (c *cluster) startNodes() {
-	for index, role := range c.roles {
-		if c.servers[index] != nil {
-			continue
-		}
-		name := fmt.Sprint("node-", index)
-		arguments := []string{"server", "--data-dir", "data/" + name, "--listen", c.config.Endpoints[index], "--cluster-key", "cluster.key", "--join", strings.Join(c.config.Endpoints, ",")}
-		if role != "" {
-			arguments = append(arguments, "--role", role, "--host", name)
-		}
-		c.servers[index] = c.startProgram(name, "quire", arguments...)
+func (c *cluster) getServerArguments(index int) []string {
+	name := fmt.Sprint("node-", index)
+	arguments := []string{"server", "--data-dir", "data/" + name, "--listen", c.config.Endpoints[index], "--cluster-key", "cluster.key", "--join", strings.Join(c.config.Endpoints, ",")}
+	if role := c.roles[index]; role != "" {
+		arguments = append(arguments, "--role", role, "--host", name)
 	}
+	return arguments
+}
+
+// startNodes starts every node that is stopped, on c.release.
+func (c *cluster) startNodes() {
+	for index := range c.roles {
+		if c.servers[index] == nil {
+			c.servers[index] = c.startProgram(fmt.Sprint("node-", index), "quire", c.getServerArguments(index)...)
+		}
+	}
+}
+
+func (c *cluster) waitUntilReady(index int) {
+	c.t.Helper()
+	waitUntilNoError(c.t, func() error {
+		_, err := c.sendHTTP(index, http.MethodGet, "/readyz", "")
+		return err
+	})
 }
 
 // stopNodes stops the nodes with indexes, by default all. It fails the test if one has exited for another reason than signal.

@@ -5,11 +5,11 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
-	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -19,7 +19,7 @@ import (
 
 var (
 	binaryDirectory = flag.String("binaries", "", "absolute path of a directory with the programs of each release in a subdirectory")
-	basePort        = flag.Int("base-port", 13000, "first of the 20 loopback ports for each scenario")
+	basePort        = flag.Int("base-port", 13000, "first of the 15 loopback ports for each scenario")
 	roundCount      = flag.Int("rounds", 1, "upgrades of each set of data directories")
 	killCount       = flag.Int("kills", 10, "kills during each upgrade")
 )
@@ -31,6 +31,11 @@ var layouts = map[string][]string{
 	"roles":       {"voter", "voter", "voter", "gateway", "storage", "storage", "storage", "storage"},
 }
 
+var scenarioCount atomic.Int32
+
+// allocatePorts returns the first of the 15 ports of a new scenario.
+func allocatePorts() int { return *basePort + 15*int(scenarioCount.Add(1)-1) }
+
 func TestDataOfEveryReleaseOpens(t *testing.T) {
 	if *binaryDirectory == "" {
 		t.Skip("-binaries is not set; run scripts/check-upgrade.sh")
@@ -39,12 +44,11 @@ func TestDataOfEveryReleaseOpens(t *testing.T) {
 	if err != nil || len(releasePaths) == 0 {
 		t.Fatalf("found releases %v with error %v", releasePaths, err)
 	}
-	nextPort := *basePort
+	t.Parallel()
 	for _, releasePath := range releasePaths {
 		for layoutName, roles := range layouts {
 			for _, signal := range []syscall.Signal{syscall.SIGTERM, syscall.SIGKILL} {
-				release, firstPort := filepath.Base(releasePath), nextPort
-				nextPort += 20
+				release, firstPort := filepath.Base(releasePath), allocatePorts()
 				t.Run(release+"/"+layoutName+"/"+signal.String(), func(t *testing.T) {
 					t.Parallel()
 					runScenario(newCluster(t, release, makeWorkDirectory(t), roles, firstPort+2), signal, firstPort)
@@ -79,7 +83,7 @@ func runScenario(c *cluster, signal syscall.Signal, restorePort int) {
 		interruptMigration(c)
 		checkUpgradedCluster(c, written)
 		c.stopNodes(syscall.SIGKILL)
-		if checkLogs(c); c.t.Failed() {
+		if checkLogs(c, currentRelease); c.t.Failed() {
 			return
 		}
 		requireNoError(c.t, os.RemoveAll(dataDirectory))
@@ -141,10 +145,7 @@ func checkReplacedNode(c *cluster, written *contents) {
 	c.stopNodes(syscall.SIGKILL, index)
 	requireNoError(c.t, os.RemoveAll(filepath.Join(c.directory, fmt.Sprint("data/node-", index))))
 	c.startNodes()
-	waitUntilNoError(c.t, func() error {
-		_, err := c.sendHTTP(index, http.MethodGet, "/readyz", "")
-		return err
-	})
+	c.waitUntilReady(index)
 	c.t.Logf("the current release has %d shards", c.waitUntilBalanced(1).ShardCount)
 	config := c.config
 	config.Endpoints, config.DisableDiscovery = config.Endpoints[index:], true
@@ -176,5 +177,5 @@ func checkRestore(c *cluster, written *contents) {
 	checkBodies(c, client, written.bodies)
 	checkSearches(c, client, written.bodies)
 	checkS3Contents(c, decodeJSON[quire.Token](c.t, c.runCLI("token", "create", "--json", "--separate")), s3Contents{etags: written.s3.etags})
-	checkLogs(c)
+	checkLogs(c, currentRelease)
 }

@@ -1,0 +1,100 @@
+package releasetest
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"testing"
+
+	"github.com/palisade-docs/quire/internal/base/release"
+)
+
+const (
+	// previousRelease is the only release that serves together with the current one.
+	previousRelease = "0.6.0"
+	// recorderPrefix has the keys of startRecorders, whose checker verifies them.
+	recorderPrefix = loadPrefix + "recorded/"
+)
+
+func TestRollingUpgradeRollbackAndFinalization(t *testing.T) {
+	if *binaryDirectory == "" {
+		t.Skip("-binaries is not set; run scripts/check-upgrade.sh")
+	}
+	t.Parallel()
+	for layoutName, roles := range layouts {
+		firstPort := allocatePorts()
+		t.Run(layoutName, func(t *testing.T) {
+			t.Parallel()
+			runRollingUpgrade(newCluster(t, previousRelease, makeWorkDirectory(t), roles, firstPort))
+		})
+	}
+}
+
+func runRollingUpgrade(c *cluster) {
+	written := writeContents(c)
+	previousVersion := c.waitUntilBalanced(1).ClusterVersion
+	stopRecorders := startRecorders(c)
+	for _, step := range []struct {
+		release string
+		signal  syscall.Signal
+	}{{currentRelease, syscall.SIGTERM}, {previousRelease, syscall.SIGKILL}, {currentRelease, syscall.SIGTERM}} {
+		for index := range c.roles {
+			c.stopNodes(step.signal, index)
+			c.release = step.release
+			c.startNodes()
+			c.waitUntilReady(index)
+			if version := c.waitUntilBalanced(1).ClusterVersion; version != previousVersion {
+				c.t.Fatalf("the cluster version is %d before finalize-upgrade, expected %d", version, previousVersion)
+			}
+		}
+		client := connectClient(c)
+		checkBodies(c, client, written.bodies)
+		checkSearches(c, client, written.bodies)
+		requireNoError(c.t, client.Close())
+	}
+	c.runCLI("cluster", "finalize-upgrade")
+	if version, expected := c.waitUntilBalanced(1).ClusterVersion, release.GetSupport().Max; version != int(expected) {
+		c.t.Fatalf("the cluster version is %d after finalize-upgrade, expected %d", version, expected)
+	}
+	c.stopNodes(syscall.SIGKILL, 0)
+	output, err := c.newCommand(previousRelease, "quire", c.getServerArguments(0)...).CombinedOutput()
+	if err == nil || !strings.Contains(string(output), "requires cluster version") {
+		c.t.Errorf("release %s ended with error %v and output %q, expected a refusal of the finalized directory", previousRelease, err, output)
+	}
+	c.startNodes()
+	c.waitUntilReady(0)
+	stopRecorders()
+	checkUpgradedCluster(c, written)
+	c.stopNodes(syscall.SIGKILL)
+	checkLogs(c, previousRelease, currentRelease)
+}
+
+// startRecorders runs the randomized clients and the history checker of both releases, until stopRecorders is called.
+func startRecorders(c *cluster) (stopRecorders func()) {
+	var recorders sync.WaitGroup
+	var isStopped atomic.Bool
+	for _, clientRelease := range []string{previousRelease, currentRelease} {
+		recorders.Go(func() {
+			for runIndex := 0; !isStopped.Load(); runIndex++ {
+				name := fmt.Sprint(clientRelease, "-", runIndex)
+				output, err := c.newCommand(clientRelease, "quire-chaos", "record", "--prefix", recorderPrefix+name+"/", "--output", name+".jsonl",
+					"--duration", "10s", "--clients", "4", "--think-time", "20ms", "--timeout", "1m", fmt.Sprint("--retention=", runIndex%2 == 0)).CombinedOutput()
+				if err != nil {
+					c.t.Errorf("recorder %s failed: %v\n%s", name, err, output)
+					return
+				}
+				_ = os.Remove(filepath.Join(c.directory, name+".jsonl")) // Only the history of a failure is needed.
+			}
+		})
+	}
+	stopRecorders = func() {
+		isStopped.Store(true)
+		recorders.Wait()
+	}
+	c.t.Cleanup(stopRecorders)
+	return stopRecorders
+}
