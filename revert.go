@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	"github.com/palisade-docs/quire/internal/rpc/api"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
@@ -22,6 +23,8 @@ func RevertInto(destination string) RevertOption {
 }
 
 // RevertInBatches lifts the limits of one transaction, and gives up atomicity. After a failure, repeat the call.
+// It needs RevertInto. To replace a large directory, revert it into an empty prefix outside it, then call DeletePrefixInBatches
+// on the directory, and then MovePrefixInBatches. Repeat each call until it succeeds, and never after the next has begun.
 func RevertInBatches() RevertOption {
 	return func(options *revertOptions) { options.isBatched = true }
 }
@@ -56,6 +59,9 @@ func (c *Client) revertKeys(ctx context.Context, copied write, version Version, 
 		if copied.destination = *options.destination; copied.destination == copied.key {
 			return total, newError(CodeInvalidArgument, "source and destination are both %q", copied.key)
 		}
+	}
+	if err := api.ValidateBatchedRevert(copied.key, copied.destination, false); options.isBatched && err != nil {
+		return total, convertError(err)
 	}
 	for start := []byte(nil); ; {
 		copied.past = &quirev1.PastSource{Version: version, Batched: options.isBatched, Start: start}

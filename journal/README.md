@@ -107,6 +107,7 @@ Figures and names of tests here are history, taken at the commit that added them
 - [Retained history](retained-history.md)
 - [Sorted runs for history](history-runs.md)
 - [Fewer disk writes for history](history-writes.md)
+- [A batched revert only creates keys](batched-revert.md)
 - [The audit log](audit-log.md)
 - [History in backups](history-backup.md)
 

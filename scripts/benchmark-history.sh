@@ -143,7 +143,6 @@ scale)
   time_audit_log
   time_following_backup
   time_revert "revert into another prefix" --into reverted/
-  time_revert "revert in place"
   ;;
 *)
   echo "usage: $0 compare ARGUMENTS | rates | scale" >&2

@@ -76,7 +76,7 @@ func (g *Gateway) decideRequest(ctx context.Context, request *quirev1.CommitRequ
 	case err != nil:
 		return nil, err
 	}
-	g.correctResentRevert(attempt, request, refusal)
+	correctResentRevert(attempt, request, refusal)
 	response, err := attempt.buildResponse(request)
 	if err == nil && request.DescribesLease && attempt.outcome.Reason == certifier.ReasonConflict {
 		response.Lease, err = g.sealLease(ctx, attempt, request.HeldLease)

@@ -70,7 +70,7 @@ func (g *Gateway) planCommit(ctx context.Context, attempt *commitAttempt, writes
 	timer := startStage(g.metrics.resolveSeconds)
 	if len(writes) == 1 && writes[0].past != nil {
 		attempt.revert = new(quirev1.RevertResult)
-		if err := (revertPlan{planner: p, write: writes[0], result: attempt.revert, hasPasses: g.hasRevertPasses()}).planWrites(ctx, g.pinRevertSource); err != nil {
+		if err := (revertPlan{planner: p, write: writes[0], result: attempt.revert}).planWrites(ctx, g.pinRevertSource); err != nil {
 			return nil, err
 		}
 	} else if err := (versionPlan{p}).loadSources(ctx, writes, g.pinRevertSource); err != nil {
@@ -112,9 +112,7 @@ func (g *Gateway) planCommit(ctx context.Context, attempt *commitAttempt, writes
 			return nil, err
 		}
 	}
-	if err := g.reserveQuotas(ctx, attempt, written); err != nil && attempt.revert != nil {
-		return nil, g.beginShrinkingPass(ctx, attempt, writes[0], err)
-	} else if err != nil {
+	if err := g.reserveQuotas(ctx, attempt, written); err != nil {
 		return nil, err
 	}
 	written = addTombstones(ctx, written, writes)

@@ -10,14 +10,8 @@ import (
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/object"
 	"github.com/palisade-docs/quire/internal/data/shard"
+	"github.com/palisade-docs/quire/internal/rpc/api"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
-)
-
-// A batch of a revert ends at one of these limits.
-const (
-	maxRevertBatchWriteCount = 10_000
-	maxRevertBatchKeyCount   = 100_000
-	maxRevertBatchBytes      = keyspace.MaxRecordBytes / 2
 )
 
 // A revert of more than maxErasureDependencyCount objects depends on all erasures under its source.
@@ -67,15 +61,6 @@ func (s *entryStream) checkRemainder(ctx context.Context) error {
 	return s.shards.router.CheckListing(shard.WithHistoryScope(ctx, s.scope), s.version, options)
 }
 
-// skipToSuffix consumes the entries below suffix, without loading them.
-func (s *entryStream) skipToSuffix(suffix string) {
-	key := s.options.Prefix + suffix
-	for len(s.entries) > 0 && s.entries[0].Key < key {
-		s.entries = s.entries[1:]
-	}
-	s.options.Range.Start = max(s.options.Range.Start, key)
-}
-
 // takeDescriptor consumes the next entry if it has suffix, and otherwise returns nil.
 func (s *entryStream) takeDescriptor(suffix string) (descriptor []byte) {
 	if len(s.entries) > 0 && s.entries[0].Key[len(s.options.Prefix):] == suffix {
@@ -89,8 +74,6 @@ type revertPlan struct {
 	*planner
 	write  write
 	result *quirev1.RevertResult
-	// hasPasses is the result of Gateway.hasRevertPasses.
-	hasPasses bool
 }
 
 func validateRevert(w write, writeCount int) error {
@@ -100,19 +83,22 @@ func validateRevert(w write, writeCount int) error {
 	case w.past.Version == 0:
 		return errcode.New(errcode.InvalidArgument, "past.version is 0; expected the version to revert to")
 	}
-	cursor, err := parseRevertCursor(w.past.Start)
-	return cmp.Or(err, keyspace.ValidateVisibility(w.key), keyspace.ValidateVisibility(w.destination), validateBound("the destination with past.start", []byte(w.destination+cursor.position)))
+	position, err := parseBatchStart(w.past.Start)
+	if w.past.Batched || len(w.past.Start) > 0 {
+		err = cmp.Or(api.ValidateBatchedRevert(w.key, w.destination, w.isOverwrite), err)
+	}
+	return cmp.Or(err, keyspace.ValidateVisibility(w.key), keyspace.ValidateVisibility(w.destination), validateBound("the destination with past.start", []byte(w.destination+position)))
 }
 
 // planWrites merges the old source with the current destination, so that only the differences take memory.
 func (r revertPlan) planWrites(ctx context.Context, pinSource sourcePinner) error {
 	w := r.write
-	cursor, err := parseRevertCursor(w.past.Start)
+	position, err := parseBatchStart(w.past.Start)
 	if err != nil {
 		return err
 	}
 	sourceReader, err := pinSource(ctx, r.shards, w.key, w.past.Version)
-	sources := newEntryStream(sourceReader, r.shards.resolveAlias(w.past.Version), w.key, cursor.position, w.isRecursive)
+	sources := newEntryStream(sourceReader, r.shards.resolveAlias(w.past.Version), w.key, position, w.isRecursive)
 	sources.scope.Snapshot = r.snapshot
 	if errcode.Has(err, errcode.SnapshotTooOld) {
 		// A replica's refusal also names the retention or the purge.
@@ -125,19 +111,8 @@ func (r revertPlan) planWrites(ctx context.Context, pinSource sourcePinner) erro
 	} else if err != nil {
 		return err
 	}
-	destinations := newEntryStream(r.shards, r.snapshot, w.destination, cursor.position, w.isRecursive)
-	if cursor.pass == deduplicatingPass {
-		return r.deleteDuplicates(ctx, cursor, *sources, *destinations)
-	}
+	destinations := newEntryStream(r.shards, r.snapshot, w.destination, position, w.isRecursive)
 	readRange, keyCount := destinations.options.Range, 0
-	writtenBodies, reservedBytes, hasCreatedKey := bodyCounts{}, 0, false
-	if r.hasPasses && w.past.Batched && w.key == w.destination && cursor == (revertCursor{}) {
-		if isSingleBatch, err := fitsOneBatch(ctx, *sources, *destinations); err != nil {
-			return err
-		} else if !isSingleBatch {
-			cursor.pass = creatingPass
-		}
-	}
 	for ; ; keyCount++ {
 		sourceSuffix, sourceErr := sources.peekSuffix(ctx)
 		destinationSuffix, destinationErr := destinations.peekSuffix(ctx)
@@ -146,27 +121,15 @@ func (r revertPlan) planWrites(ctx context.Context, pinSource sourcePinner) erro
 		}
 		suffix := min(sourceSuffix, destinationSuffix)
 		if suffix == keyspace.MaxBound || sourceSuffix == keyspace.MaxBound && w.key != w.destination {
-			r.result.NextStart = cursor.encodeNextStart(keyspace.MaxBound)
 			break
 		}
-		if w.past.Batched && (keyCount >= maxRevertBatchKeyCount || r.isBatchFull(cursor.pass, reservedBytes)) {
-			r.result.NextStart = cursor.encodeNextStart(suffix)
-			if err := r.completeMoves(ctx, cursor.pass, sources, destinations, writtenBodies, hasCreatedKey); err != nil {
-				return err
-			}
+		if w.past.Batched && r.isBatchFull(keyCount) {
+			r.result.NextStart = []byte(suffix)
 			break
 		}
 		old, current := sources.takeDescriptor(suffix), destinations.takeDescriptor(suffix)
-		if cursor.pass.skipsKey(old, current) {
-			continue
-		} else if old != nil && cursor.pass.countsObjects() {
+		if old != nil {
 			r.result.ObjectCount++
-		}
-		if w.key == w.destination && (cursor.pass.isPairing() || cursor.pass == overwritingPass) && !isSameObject(old, current) {
-			hasCreatedKey = hasCreatedKey || current == nil
-			if writtenBodies.addReplacement(old, current) {
-				reservedBytes += keyspace.MaxKeyBytes + len(current)
-			}
 		}
 		if err := r.revertKey(suffix, old, current); err != nil {
 			return err
@@ -191,21 +154,6 @@ func (r revertPlan) addDependencies(readRange keyspace.Range) {
 	if r.result.WrittenCount > maxErasureDependencyCount {
 		r.reads.ranges = append(r.reads.ranges, keyspace.GetErasureConflictRange(w.key))
 	}
-}
-
-// fitsOneBatch reports whether the differences of the streams stay below the limits of a batch.
-func fitsOneBatch(ctx context.Context, sources, destinations entryStream) (bool, error) {
-	keyCount, writeCount, byteCount := 0, 0, 0
-	endSuffix, err := mergeStreams(ctx, sources, destinations, func(suffix string, old, current []byte) bool {
-		if keyCount >= maxRevertBatchKeyCount || writeCount >= maxRevertBatchWriteCount || byteCount >= maxRevertBatchBytes {
-			return false
-		}
-		if keyCount++; !isSameObject(old, current) {
-			writeCount, byteCount = writeCount+1, byteCount+len(sources.options.Prefix)+len(suffix)+len(old)
-		}
-		return true
-	})
-	return err == nil && endSuffix == keyspace.MaxBound, err
 }
 
 // replaceHistoryConflict names the object instead of the hidden key of an erasure or a change of the retentions.
@@ -249,7 +197,7 @@ func (r revertPlan) revertKey(suffix string, old, current []byte) error {
 		}
 	}
 	if r.writeKey(key, value{descriptor: bytes.Clone(old)}); r.writeCount > keyspace.MaxWriteCount {
-		return errcode.New(errcode.TooLarge, "the revert changes more than %d keys, which needs batches", keyspace.MaxWriteCount)
+		return errcode.New(errcode.TooLarge, "the revert changes more than %d keys; instead: %s", keyspace.MaxWriteCount, api.LargeRevertSteps)
 	}
 	return r.chargeOperand(len(key) + len(old))
 }

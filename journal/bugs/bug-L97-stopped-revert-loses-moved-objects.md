@@ -1,5 +1,7 @@
 # L97: a batched revert lost moved objects if it stopped
 
+**Closed in 0.7.0**, which [refuses a batched revert in place](../batched-revert.md). The rest describes 0.6.0.
+
 **Found by** a model-made tester. A directory was moved to a name that sorts earlier. The first batches of the revert only deleted it. After an interrupt or a quota's refusal, and once the pin had ended, those objects had no key. Release 0.5.0 does the same.
 
 **Cause.** Batches followed key order, and only [the pass after a quota](bug-W29-batched-revert-at-quota.md) kept the two keys of a move together, in one direction.

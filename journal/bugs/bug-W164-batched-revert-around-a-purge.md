@@ -1,5 +1,7 @@
 # W164: a batched revert around a purge committed batches before its refusal
 
+**Closed in 0.7.0**, which [refuses a batched revert in place](../batched-revert.md). The rest describes 0.6.0.
+
 **Found by** a model-made tester, on six nodes. The revert of a directory with a purged folder wrote 10,000 objects, and was then refused on every repetition. Release 0.5.0 does the same.
 
 **Cause.** A replica checks the purges only of the keys that it holds, so the refusal came when a batch reached that replica.

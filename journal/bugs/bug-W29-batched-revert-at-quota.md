@@ -1,5 +1,7 @@
 # W29: a batched revert of a move stopped at the quota for good
 
+**Closed in 0.7.0**, which [refuses a batched revert in place](../batched-revert.md). The rest describes 0.6.0.
+
 **Found by** a model-made tester. The revert wrote `docs/` before it deleted `trash/`, and left 20,000 duplicates on every repetition.
 
 **Cause.** Batches follow key order, and each must fit the quota by itself.

@@ -69,6 +69,11 @@ var defects = []defect{
 		"testing/healtest", "TestNodeWithTheOnlyCopyIsNotRemoved", `expected a refusal`,
 	},
 	{
+		"accept_batched_revert_in_place",
+		"gateway/revert.go", "if w.past.Batched || len(w.past.Start) > 0 {", "if false {",
+		"gateway", "TestBatchedRevertThatCanReplaceAnObjectIsRefused", `expected invalid_argument with the safe steps`,
+	},
+	{
 		"propose_before_destination_check",
 		"gateway/submit.go", "otherKeys), checkPrepareDeadline(ctx)); err != nil {", "otherKeys), checkPrepareDeadline(ctx)); false {",
 		"gateway", "TestMovesAreResolvedFromTheListing", `expected already_exists`,

@@ -148,11 +148,12 @@ func TestRevertIntoAndInBatches(t *testing.T) {
 		result := requireValue(f.client.Revert(ctx, "t/00002", version, quire.RevertInto("restored/00002")))
 		f.requireTree("restored/", result.Version, tree{"restored/00001": "occupied", "restored/00002": ""})
 
-		// Two batches create, one finds nothing to overwrite, and two delete.
-		expected := quire.RevertResult{Version: result.Version + 5, ObjectCount: objectCount, WrittenCount: objectCount, DeletedCount: objectCount}
-		if result = requireValue(f.client.RevertPrefix(ctx, "t/", version, quire.RevertInBatches())); result != expected {
+		expected := quire.RevertResult{Version: result.Version + 2, ObjectCount: objectCount, WrittenCount: objectCount}
+		if result = requireValue(f.client.RevertPrefix(ctx, "t/", version, quire.RevertInto("copy/"), quire.RevertInBatches())); result != expected {
 			f.Fatalf("result is %+v, expected %+v", result, expected)
 		}
+		requireValue(f.client.DeletePrefixInBatches(ctx, "t/", nil))
+		requireValue(f.client.MovePrefixInBatches(ctx, "copy/", "t/", nil))
 		changedKeys := make([]string, objectCount)
 		for index := range changedKeys {
 			changedKeys[index] = fmt.Sprintf("t/%05d=0", index)

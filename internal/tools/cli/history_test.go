@@ -49,6 +49,7 @@ func TestHistoryCommands(t *testing.T) {
 	requireEqual(t, "keys", listKeys(t, prefix), "a restored/a")
 	requireEqual(t, "body", getText(t, prefix+"a"), "first")
 	runCommand(t, "revert", prefix, "--json").requireError(2, "usage", "--at")
+	runCommand(t, "revert", prefix, "-r", "--batched", "--at", first, "--json").requireError(2, "usage", "quire mv COPY DIRECTORY -r --batched")
 
 	runCommand(t, "purge", prefix, "--json").requireError(4, "precondition_failed", "not confirmed")
 	runCommandWithInput(t, "no\n", "purge", prefix, "--json").requireError(4, "precondition_failed", "not confirmed")

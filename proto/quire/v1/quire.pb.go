@@ -2186,7 +2186,7 @@ func (x *Transfer) GetSourceVersion() uint64 {
 type PastSource struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	// Stop well within the limits of a transaction, and report next_start.
+	// Stop well within the limits of a transaction, and report next_start. Refused with overwrite, or if `to` equals `from`.
 	Batched bool `protobuf:"varint,2,opt,name=batched,proto3" json:"batched,omitempty"`
 	// The previous batch's next_start.
 	Start         []byte `protobuf:"bytes,3,opt,name=start,proto3" json:"start,omitempty"`

@@ -1214,7 +1214,7 @@ export type PastSource = Message<"quire.v1.PastSource"> & {
   version: bigint;
 
   /**
-   * Stop well within the limits of a transaction, and report next_start.
+   * Stop well within the limits of a transaction, and report next_start. Refused with overwrite, or if `to` equals `from`.
    *
    * @generated from field: bool batched = 2;
    */
