@@ -8,10 +8,12 @@ import (
 	"os/signal"
 	"syscall"
 
+	"github.com/palisade-docs/quire/internal/base/logging"
 	"github.com/palisade-docs/quire/internal/testing/chaos/command"
 )
 
 func main() {
+	logging.HandleBrokenPipes()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	// A second signal ends the process without stopping the nodes gracefully.
 	context.AfterFunc(ctx, stop)

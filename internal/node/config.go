@@ -36,6 +36,8 @@ type Config struct {
 	// ReadClusterKeys, if set, returns all keys of the file that has ClusterKey. The node polls it.
 	ReadClusterKeys func() (auth.ClusterKeys, error)
 	Logger          *slog.Logger
+	// GetDroppedLogCount, if set, returns the number of lines that Logger has dropped.
+	GetDroppedLogCount func() uint64
 
 	// FS, Clock, Listener and Dial replace the operating system's, if set.
 	Clock    clock.Clock

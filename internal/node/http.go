@@ -50,6 +50,9 @@ func (n *Node) serveHTTP(serverTLS *tls.Config) (stop func()) {
 	mux.Handle("/debug/pprof/", requireRights(auth.RightPprof, pprof.Index))
 	mux.Handle("/debug/pprof/profile", requireRights(auth.RightPprof, pprof.Profile))
 	mux.Handle("/debug/pprof/trace", requireRights(auth.RightPprof, pprof.Trace))
+	for _, profile := range sampledProfiles {
+		mux.Handle("/debug/pprof/"+profile.name, requireRights(auth.RightPprof, profile.serveProfile))
+	}
 
 	memoryBytes := cmp.Or(n.config.MemoryBytes, heapsize.GetMemoryLimit())
 	getLimit := func() int64 {

@@ -24,6 +24,11 @@ func (n *Node) registerNodeMetrics() {
 	n.config.Logger = slog.New(errorCountingHandler{n.config.Logger.Handler(), factory.NewCounter(prometheus.CounterOpts{
 		Name: "quire_node_logged_errors_total", Help: "Log records of level ERROR. Each reports damaged data or a disk failure.",
 	})})
+	if getCount := n.config.GetDroppedLogCount; getCount != nil {
+		factory.NewCounterFunc(prometheus.CounterOpts{
+			Name: "quire_node_dropped_log_lines_total", Help: "Log lines that were dropped because standard error blocked or was closed.",
+		}, func() float64 { return float64(getCount()) })
+	}
 	addGauge := func(name, help string, getValue func() float64) {
 		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, getValue)
 	}

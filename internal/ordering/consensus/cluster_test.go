@@ -34,6 +34,15 @@ type member struct {
 	syncDelay, readDelay time.Duration
 	fatalError           atomic.Pointer[error]
 	wallClockOffset      atomic.Int64
+	// onLog, if set, is called for each log line.
+	onLog atomic.Pointer[func()]
+}
+
+func (m *member) Write(line []byte) (int, error) {
+	if onLog := m.onLog.Load(); onLog != nil {
+		(*onLog)()
+	}
+	return len(line), nil
 }
 
 // stepWallClock leaves the monotonic clock unchanged, as a suspend does.
@@ -118,7 +127,7 @@ func runCluster(t *testing.T, voterCount, nodeCount uint64, test func(t *testing
 func (c *cluster) openMember(id uint64, isFirstStart bool) error {
 	m := &member{registry: prometheus.NewRegistry(), syncDelay: c.syncDelay, readDelay: c.readDelay}
 	env := c.RestartNode(id, errorfs.Wrap(c.disks[id], errorfs.InjectorFunc(m.injectFault)))
-	env.Metrics, env.Logger = m.registry, slog.New(slog.DiscardHandler)
+	env.Metrics, env.Logger = m.registry, slog.New(slog.NewTextHandler(m, nil))
 	env.Clock = func() time.Time { return time.Now().Add(time.Duration(m.wallClockOffset.Load())) }
 	env.OnFatal = func(err error) { m.fatalError.Store(&err) }
 	var err error

@@ -1,6 +1,6 @@
 // Package consensus orders proposals with Raft and applies them to a state machine on every member.
 //
-// One mutex guards the Raft state, and no I/O runs under it. A proposer, a connection's reader or the
+// One mutex guards the Raft state, and no I/O or logging runs under it. A proposer, a connection's reader or the
 // ticker takes the mutex, steps Raft (ready.go) and then sends the resulting messages itself
 // (outbox.go). Only disk writes (writer.go), the state machine (apply.go) and reads of uncached
 // entries (messages.go) run on other goroutines.

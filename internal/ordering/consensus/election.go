@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"context"
+	"log/slog"
 	"maps"
 	"slices"
 	"time"
@@ -61,7 +62,7 @@ func (n *Node) startLeadership() {
 	ctx, cancel := context.WithCancel(n.group.GetContext())
 	lastIndex := n.log.GetLastIndex()
 	n.leadership = &leadership{term: n.log.State.Term, firstIndex: lastIndex, previousCommitIndex: lastIndex, ctx: ctx, cancel: cancel}
-	n.config.Logger.Info("became the Raft leader", "term", n.log.State.Term, "index", lastIndex)
+	n.heldLog.addRecord(slog.LevelInfo, "became the Raft leader", "term", n.log.State.Term, "index", lastIndex)
 }
 
 func (n *Node) endLeadership() {

@@ -3,6 +3,7 @@ package consensus_test
 import (
 	"errors"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -176,6 +177,25 @@ func TestFailedSyncStopsNode(t *testing.T) {
 		}
 		if err := c.proposeValue(m, 0); !errcode.Has(err, errcode.NotLeader) {
 			t.Errorf("got %v after the failure, expected not_leader", err)
+		}
+	})
+}
+
+func TestLeaderLogsOutsideTheMutex(t *testing.T) {
+	runCluster(t, 3, 3, func(t *testing.T, c *cluster) {
+		c.commitValues(1, 0)
+		var lineCount atomic.Int32
+		for _, id := range c.listRunningExcept(c.findLeader()) {
+			m := c.getMember(id)
+			m.onLog.Store(new(func() {
+				if lineCount.Add(1); !m.WaitUntilUnlocked() {
+					t.Errorf("node %d logs while it holds its mutex", id)
+				}
+			}))
+		}
+		c.cutPower(c.findLeader())
+		if c.commitValues(1, 0); lineCount.Load() == 0 {
+			t.Error("the new leader logged nothing")
 		}
 	})
 }

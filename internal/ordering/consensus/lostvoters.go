@@ -3,6 +3,7 @@ package consensus
 import (
 	"context"
 	"fmt"
+	"log/slog"
 	"slices"
 	"time"
 
@@ -253,7 +254,7 @@ func (n *Node) advanceLossRecovery(answers answerSet, absentIDs []uint64) bool {
 	}
 	if loss.fenceTerm == 0 {
 		loss.fenceTerm = term + 1
-		n.config.Logger.Warn("recovering without some voters", "absent_voters", absentIDs, "last_index", floor.Index, "is_resumption", evidence.basis == basisResumption)
+		n.heldLog.addRecord(slog.LevelWarn, "recovering without some voters", "absent_voters", absentIDs, "last_index", floor.Index, "is_resumption", evidence.basis == basisResumption)
 	}
 	return len(n.listUnfencedVoters(answers, absentIDs)) == 0
 }

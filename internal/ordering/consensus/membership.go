@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"log/slog"
 	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -170,6 +171,6 @@ func (n *Node) proposeMembershipChange(changeType raftpb.ConfChangeType, id uint
 	}
 	// Raft refuses the change during a leadership transfer; a later tick repeats it.
 	if n.raft.ProposeConfChange(change) == nil {
-		n.config.Logger.Info("proposed a Raft configuration", "voters", result.Voters, "learners", result.Learners, "dormant_voters", result.DormantVoters)
+		n.heldLog.addRecord(slog.LevelInfo, "proposed a Raft configuration", "voters", result.Voters, "learners", result.Learners, "dormant_voters", result.DormantVoters)
 	}
 }

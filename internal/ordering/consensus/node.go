@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"log/slog"
 	"math"
 	"slices"
 	"sync"
@@ -152,6 +151,7 @@ type Node struct {
 	peers         map[uint64]*peer
 	writes        writeQueue
 	outbox        outbox
+	heldLog       heldLog
 	election      election
 	earlyElection earlyElection
 	handovers     handoverBudget
@@ -212,7 +212,7 @@ func Open(config Config) (*Node, error) {
 	n.activeAt.Store(new(config.Clock.ReadInstant()))
 	n.appliedIndex.Store(checkpointIndex)
 	n.advanceCommitPosition(max(checkpointIndex, n.log.State.Commit))
-	if n.raft, err = raft.NewRawNode(newRaftConfig(config.NodeID, store.Log, config.Logger)); err != nil {
+	if n.raft, err = raft.NewRawNode(newRaftConfig(config.NodeID, store.Log, &n.heldLog)); err != nil {
 		return nil, errors.Join(err, store.Files.Close())
 	}
 
@@ -235,13 +235,13 @@ func Open(config Config) (*Node, error) {
 	return n, nil
 }
 
-func newRaftConfig(id uint64, raftLog *logstore.Log, logger *slog.Logger) *raft.Config {
+func newRaftConfig(id uint64, raftLog *logstore.Log, log *heldLog) *raft.Config {
 	return &raft.Config{
 		ID: id, Storage: raftLog, Applied: raftLog.State.Commit, ElectionTick: electionTicks, HeartbeatTick: heartbeatTicks,
 		AsyncStorageWrites: true, PreVote: true, CheckQuorum: true, DisableProposalForwarding: true, StepDownOnRemoval: true,
 		MaxSizePerMsg: maxMessageBytes, MaxCommittedSizePerReady: maxBacklogBytes,
 		MaxInflightMsgs: maxInflightMessages, MaxInflightBytes: maxInflightBytes,
-		Logger: raftLogger{logger},
+		Logger: raftLogger{log},
 	}
 }
 
@@ -281,7 +281,7 @@ func (n *Node) publishStatus() {
 // without running action, if the node has stopped.
 func (n *Node) runLocked(action func()) bool {
 	n.mutex.Lock()
-	defer n.mutex.Unlock()
+	defer n.unlockAndLog()
 	if n.isStopped {
 		return false
 	}

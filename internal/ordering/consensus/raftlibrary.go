@@ -41,7 +41,7 @@ func removeRaftMember(node *raft.RawNode, id uint64) {
 }
 
 // raftLogger logs the library's warnings and errors. It drops the lower levels, which have a line for each vote.
-type raftLogger struct{ logger *slog.Logger }
+type raftLogger struct{ log *heldLog }
 
 func (raftLogger) Debug(...any)          {}
 func (raftLogger) Debugf(string, ...any) {}
@@ -54,11 +54,11 @@ func (l raftLogger) Fatal(values ...any)   { l.Panic(values...) }
 func (l raftLogger) Panic(values ...any)   { l.Panicf("%s", fmt.Sprint(values...)) }
 
 func (l raftLogger) Warningf(format string, values ...any) {
-	l.logger.Warn("the Raft library reported a warning", "detail", fmt.Sprintf(format, values...))
+	l.log.addRecord(slog.LevelWarn, "the Raft library reported a warning", "detail", fmt.Sprintf(format, values...))
 }
 
 func (l raftLogger) Errorf(format string, values ...any) {
-	l.logger.Error("the Raft library reported an error", "detail", fmt.Sprintf(format, values...))
+	l.log.addRecord(slog.LevelError, "the Raft library reported an error", "detail", fmt.Sprintf(format, values...))
 }
 
 func (l raftLogger) Fatalf(format string, values ...any) { l.Panicf(format, values...) }

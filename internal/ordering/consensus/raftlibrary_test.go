@@ -1,9 +1,7 @@
 package consensus
 
 import (
-	"bytes"
 	"fmt"
-	"log/slog"
 	"math/bits"
 	"strings"
 	"testing"
@@ -20,7 +18,7 @@ type rawLeader struct {
 	*raft.RawNode
 	t       *testing.T
 	storage *raft.MemoryStorage
-	output  bytes.Buffer
+	log     heldLog
 	// readContext is that of the latest heartbeat.
 	readContext        []byte
 	confirmedReadCount int
@@ -35,7 +33,7 @@ func newRawLeader(t *testing.T, voterCount uint64, excludedIDs ...uint64) *rawLe
 	}
 	l.requireNoError(l.storage.ApplySnapshot(logstore.NewSnapshot(&consensuspb.Base{Index: 1, Term: 1, Configuration: configuration})))
 	l.requireNoError(l.storage.SetHardState(&raftpb.HardState{Term: new(uint64(1)), Commit: new(uint64(1))}))
-	config := newRaftConfig(1, &logstore.Log{}, slog.New(slog.NewTextHandler(&l.output, nil)))
+	config := newRaftConfig(1, &logstore.Log{}, &l.log)
 	config.Storage = l.storage
 	var err error
 	l.RawNode, err = raft.NewRawNode(config)
@@ -158,7 +156,7 @@ func TestRaftLibraryWarningsAreLogged(t *testing.T) {
 	for range 2 * electionTicks {
 		l.Tick()
 	}
-	if output := l.output.String(); strings.Count(output, "\n") != 1 || !strings.Contains(output, "quorum is not active") {
+	if output := fmt.Sprint(l.log); len(l.log) != 1 || !strings.Contains(output, "quorum is not active") {
 		t.Errorf("the log is %q, expected one warning about the lost quorum", output)
 	}
 }

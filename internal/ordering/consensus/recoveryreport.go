@@ -3,6 +3,7 @@ package consensus
 import (
 	"cmp"
 	"fmt"
+	"log/slog"
 	"maps"
 	"slices"
 	"sort"
@@ -167,7 +168,7 @@ func (n *Node) ForceRecovery(retained LogPosition) (err error) {
 				n.config.NodeID, floor.Index, floor.Term, appliedIndex, retained.Index, retained.Term)
 			return
 		}
-		n.config.Logger.Warn("forced the recovery", "missing_voters", n.listMissingVoters(r.answers), "last_index", floor.Index)
+		n.heldLog.addRecord(slog.LevelWarn, "forced the recovery", "missing_voters", n.listMissingVoters(r.answers), "last_index", floor.Index)
 		n.adoptBounds(term+forcedTermIncrement, floor)
 		n.publishStatus()
 	})

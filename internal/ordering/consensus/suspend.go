@@ -2,6 +2,7 @@ package consensus
 
 import (
 	"context"
+	"log/slog"
 	"slices"
 	"time"
 
@@ -24,7 +25,7 @@ func (n *Node) detectSuspend() {
 	if gap <= clock.MaxInactiveDuration {
 		return
 	}
-	n.config.Logger.Warn("the process was suspended or the wall clock stepped forward; the voter recovers as after a restart", "gap", gap)
+	n.heldLog.addRecord(slog.LevelWarn, "the process was suspended or the wall clock stepped forward; the voter recovers as after a restart", "gap", gap)
 	n.restartRecovery()
 }
 
@@ -38,7 +39,7 @@ func (n *Node) compareClocks(p *peer, incarnation, uptimeMs uint64) {
 		return
 	}
 	if gap := time.Duration(uptimeMs)*time.Millisecond - time.Since(p.clockStart); gap > clock.MaxInactiveDuration {
-		n.config.Logger.Warn("the clock fell behind that of another voter; the voter recovers as after a restart", "gap", gap)
+		n.heldLog.addRecord(slog.LevelWarn, "the clock fell behind that of another voter; the voter recovers as after a restart", "gap", gap)
 		n.restartRecovery()
 	}
 }

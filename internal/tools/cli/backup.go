@@ -17,9 +17,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/base/logging"
 	"github.com/palisade-docs/quire/internal/rpc/api"
 	"github.com/palisade-docs/quire/internal/tools/backup"
 	"github.com/palisade-docs/quire/internal/tools/backup/storage"
+	"github.com/palisade-docs/quire/internal/tools/progress"
 )
 
 const metricsTimeout = 10 * time.Second
@@ -126,6 +128,12 @@ func (b *backupCommand) runWithoutCluster(ctx context.Context, location string, 
 }
 
 func (b *backupCommand) runWithCluster(ctx context.Context, client *quire.Client, args []string) error {
+	if stderr := b.inv.stderr; b.isFollowing && !progress.IsTerminal(stderr) {
+		log := logging.StartTextWriter(stderr)
+		b.inv.stderr = log
+		defer func() { b.inv.stderr = stderr }()
+		defer log.Close()
+	}
 	summary, err := b.inv.runWithBackup(ctx, b.backupFlags, args[0], func(options backup.Options) (backup.Summary, error) {
 		if storage.IsS3URL(options.Directory) && options.Key == nil {
 			options.Warn("the backup is not encrypted; see --backup-key")

@@ -10,6 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/palisade-docs/quire/internal/base/logging"
 	"github.com/palisade-docs/quire/internal/tools/console"
 	"github.com/palisade-docs/quire/internal/tools/devcluster"
 )
@@ -60,6 +61,7 @@ directory, and the command that starts it again.`,
 }
 
 func (inv *invocation) runDev(ctx context.Context, options devcluster.Options) error {
+	logging.HandleBrokenPipes()
 	var err error
 	if options.Binary, err = os.Executable(); err != nil {
 		return err
@@ -70,7 +72,6 @@ func (inv *invocation) runDev(ctx context.Context, options devcluster.Options) e
 	}
 	inv.printDevCluster(cluster.GetNodes(), filepath.Join(options.Directory, devcluster.ClusterFileName))
 	<-ctx.Done()
-	// Close comes first: an interrupt may also have ended the reader of a piped standard error.
 	if err := cluster.Close(); err != nil {
 		return err
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"io"
 	"log/slog"
 	"net"
 	"os"
@@ -15,6 +16,7 @@ import (
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/heapsize"
 	"github.com/palisade-docs/quire/internal/base/lifetime"
+	"github.com/palisade-docs/quire/internal/base/logging"
 	"github.com/palisade-docs/quire/internal/cluster/membership"
 	"github.com/palisade-docs/quire/internal/cluster/placement"
 	"github.com/palisade-docs/quire/internal/node"
@@ -73,6 +75,12 @@ func (inv *invocation) runServer(ctx context.Context, flags serverFlags) error {
 	if err != nil {
 		return err
 	}
+	log, err := inv.startLog(flags.logFormat, flags.logLevel)
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	config.Logger, config.GetDroppedLogCount = log.GetLogger(), log.GetDroppedCount
 	if flags.processorLimit > 0 {
 		runtime.GOMAXPROCS(flags.processorLimit)
 	}
@@ -141,9 +149,6 @@ func (inv *invocation) buildNodeConfig(flags serverFlags) (node.Config, error) {
 			return config, err
 		}
 	}
-	if config.Logger, err = inv.newLogger(flags.logFormat, flags.logLevel); err != nil {
-		return config, err
-	}
 	if keyFile := cmp.Or(flags.clusterKeyFile, os.Getenv("QUIRE_CLUSTER_KEY")); keyFile != "" {
 		err = configureClusterKeys(&config, keyFile)
 	}
@@ -164,13 +169,13 @@ func configureClusterKeys(config *node.Config, path string) error {
 	return nil
 }
 
-func (inv *invocation) newLogger(format string, level slog.Level) (*slog.Logger, error) {
+func (inv *invocation) startLog(format string, level slog.Level) (*logging.Writer, error) {
 	options := &slog.HandlerOptions{Level: level}
 	switch format {
 	case "text":
-		return slog.New(slog.NewTextHandler(inv.stderr, options)), nil
+		return logging.StartWriter(inv.stderr, func(writer io.Writer) slog.Handler { return slog.NewTextHandler(writer, options) }), nil
 	case "json":
-		return slog.New(slog.NewJSONHandler(inv.stderr, options)), nil
+		return logging.StartWriter(inv.stderr, func(writer io.Writer) slog.Handler { return slog.NewJSONHandler(writer, options) }), nil
 	}
 	return nil, newUsageError("invalid value for --log-format: %q is not text or json", format)
 }

@@ -34,11 +34,17 @@ type Display struct {
 // StartDisplay returns a display on output. The caller must stop it.
 func StartDisplay(output io.Writer) *Display {
 	d := &Display{output: output, stopped: make(chan struct{})}
-	if file, isFile := output.(*os.File); isFile && term.IsTerminal(int(file.Fd())) && os.Getenv("TERM") != "dumb" {
+	if file, isFile := output.(*os.File); isFile && IsTerminal(file) {
 		d.terminal = file
 		d.redrawer.Go(d.redrawUntilStopped)
 	}
 	return d
+}
+
+// IsTerminal reports whether a Display on output would be visible.
+func IsTerminal(output io.Writer) bool {
+	file, isFile := output.(*os.File)
+	return isFile && term.IsTerminal(int(file.Fd())) && os.Getenv("TERM") != "dumb"
 }
 
 // IsVisible reports whether the progress line is drawn.

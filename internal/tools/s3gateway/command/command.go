@@ -14,6 +14,7 @@ import (
 
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/base/heapsize"
+	"github.com/palisade-docs/quire/internal/base/logging"
 	"github.com/palisade-docs/quire/internal/tools/clientflags"
 	"github.com/palisade-docs/quire/internal/tools/localpath"
 	"github.com/palisade-docs/quire/internal/tools/s3gateway"
@@ -70,7 +71,9 @@ func Run(ctx context.Context, arguments []string, stdout, stderr io.Writer) int 
 	case flags.NArg() > 0:
 		err = fmt.Errorf("%w: unexpected argument %q", errUsage, flags.Arg(0))
 	default:
-		err = o.runGateway(ctx, slog.New(slog.NewTextHandler(stderr, nil)))
+		log := logging.StartTextWriter(stderr)
+		err = o.runGateway(ctx, log.GetLogger())
+		log.Close()
 	}
 	switch {
 	case err == nil:

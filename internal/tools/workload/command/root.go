@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"github.com/palisade-docs/quire/internal/base/heapsize"
+	"github.com/palisade-docs/quire/internal/base/logging"
 	"github.com/palisade-docs/quire/internal/tools/localpath"
 	"github.com/palisade-docs/quire/internal/tools/workload"
 )
@@ -51,6 +52,7 @@ type invocation struct {
 
 // RunProcess calls Run with the arguments, streams and signals of this process, and exits.
 func (p Program) RunProcess() {
+	logging.HandleBrokenPipes()
 	stopTuning := heapsize.StartTuning()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	// A second signal ends the process without waiting for the operations in flight.
