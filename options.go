@@ -179,6 +179,7 @@ type TransactOption func(*transactOptions)
 type transactOptions struct {
 	idempotencyKey *string
 	limitsRetries  bool
+	isTraced       bool
 }
 
 // LimitRetriesToTimeout makes Transact return the error of its last attempt once its retries have lasted for Config.Timeout.

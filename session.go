@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/base/tracing"
 	"github.com/palisade-docs/quire/internal/client/routing"
 	"github.com/palisade-docs/quire/internal/rpc/api"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
@@ -40,6 +41,8 @@ type session struct {
 	// reads is set for a transaction, and overlay once it has read after a write.
 	reads   *readSet
 	overlay *overlay
+	// trace is that of Transact, whose function passes its own context to each read. It may be nil.
+	trace *tracing.Trace
 }
 
 // sendRead sends request at the session's version. It records no dependency.
@@ -55,7 +58,7 @@ func (s *session) sendRead(ctx context.Context, request *quirev1.ReadRequest) (*
 		s.gateway = s.client.router.PickReadGateway(keyspace.GetFolder(api.GetFirstKey(request)))
 	}
 	options, requestTime := routing.Options{Gateway: s.gateway, Kind: routing.KindRead}, time.Now()
-	response, err := s.sendReadInTurn(ctx, &options, request)
+	response, err := s.sendReadInTurn(s.trace.Attach(ctx), &options, request)
 	if err != nil {
 		return nil, s.noteReadError(err)
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/lifetime"
+	"github.com/palisade-docs/quire/internal/base/tracing"
 	"github.com/palisade-docs/quire/internal/client/routing"
 	"github.com/palisade-docs/quire/internal/ordering/rangelease"
 	"github.com/palisade-docs/quire/internal/rpc/admission"
@@ -56,8 +57,13 @@ func (c *Client) Transact(ctx context.Context, function func(*Tx) error, options
 	return c.runTransaction(ctx, &transaction{client: c, function: function, uploadsAllBodies: api.HasBodyUploads(ctx)}, options)
 }
 
-func (c *Client) runTransaction(ctx context.Context, run *transaction, options []TransactOption) (_ Result, err error) {
+func (c *Client) runTransaction(ctx context.Context, run *transaction, options []TransactOption) (result Result, err error) {
+	settings := applyOptions(options)
+	trace := settings.startTrace()
+	defer result.finishTrace(trace)
+	ctx = trace.Attach(ctx)
 	ticket, err := c.transactions.WaitForAdmission(ctx, admission.Flow{}, 1)
+	trace.AddSpanSinceLast("client.slot")
 	if err != nil {
 		return Result{}, newContextError(ctx)
 	}
@@ -65,7 +71,6 @@ func (c *Client) runTransaction(ctx context.Context, run *transaction, options [
 	defer run.releaseRetrySlot()
 	defer func() { run.bodies.releaseUploads() }()
 	defer func() { err = run.explainExpiredLease(ctx, err) }()
-	settings := applyOptions(options)
 	if settings.limitsRetries {
 		run.retryTimeout = c.timeout
 	}
@@ -143,6 +148,7 @@ func (t *transaction) runAttempts(ctx context.Context) (Result, error) {
 				leaseWait += time.Since(waitStartTime)
 			} else {
 				lifetime.Sleep(ctx, rand.N(backoff))
+				tracing.GetTrace(ctx).AddSpanSinceLast("client.backoff")
 				t.nextSnapshot, backoff = 0, min(2*backoff, maxConflictBackoff)
 			}
 		}
@@ -176,6 +182,7 @@ func (t *transaction) explainExpiredLease(ctx context.Context, err error) error 
 // waitAfterOverload reports whether a refused step should be repeated. Without a deadline, Config.Timeout has bounded it.
 // If ctx ends, it makes cause wrap its error.
 func (t *transaction) waitAfterOverload(ctx context.Context, cause error) bool {
+	defer tracing.StartSpan(ctx, "client.backoff").End()
 	t.releaseRetrySlot()
 	deadline, hasDeadline := ctx.Deadline()
 	if !hasDeadline || t.retryTimeout > 0 && !errors.Is(cause, ErrOverloaded) {
@@ -200,7 +207,7 @@ func (t *transaction) runAttempt(ctx context.Context) (result Result, isRetryabl
 	t.attemptCount++
 	tx := t.client.Begin()
 	tx.canRetry, tx.bodies, tx.uploadsAllBodies = true, t.bodies, t.uploadsAllBodies
-	tx.heldLease = t.lease.GetLease()
+	tx.heldLease, tx.session.trace = t.lease.GetLease(), tracing.GetTrace(ctx)
 	tx.session.turn = sessionTurn{holdMs: t.computeHoldMs(), ticket: t.turnTicket, isRetry: t.conflict != nil && t.conflict.folder != ""}
 	defer t.client.startLeaseRenewals(ctx, t.gateway, t.turnTicket, t.lease, max(renewalFactor*t.attemptDuration, rangelease.DefaultTerm))()
 	startTime := time.Now()
@@ -208,7 +215,9 @@ func (t *transaction) runAttempt(ctx context.Context) (result Result, isRetryabl
 	if t.ids != nil {
 		tx.id = t.ids.getID()
 	}
+	functionSpan := tracing.StartSpan(ctx, "client.function")
 	functionErr := t.function(tx)
+	functionSpan.End()
 	if err := t.uploadedKeys.checkAttempt(tx.writes); functionErr == nil {
 		functionErr = err
 	}

@@ -98,4 +98,6 @@ type Result struct {
 	Snapshot Version
 	// Attempts is the number of times that this call ran the transaction.
 	Attempts int
+	// Trace is nil without WithTrace.
+	Trace *Trace
 }

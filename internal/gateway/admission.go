@@ -9,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/base/tracing"
 	"github.com/palisade-docs/quire/internal/data/retention"
 	"github.com/palisade-docs/quire/internal/data/shard"
 	"github.com/palisade-docs/quire/internal/data/turn"
@@ -110,6 +111,7 @@ func classifyRead(ctx context.Context, request *quirev1.ReadRequest) (admission.
 
 // admitRead delays only a read that takes a fresh snapshot. The caller releases the ticket to the returned queue.
 func (g *Gateway) admitRead(ctx context.Context, request *quirev1.ReadRequest, isLocal bool) (queue *admission.Queue, ticket admission.Ticket, err error) {
+	defer tracing.StartSpan(ctx, "gateway.admission").End()
 	flow, cost := classifyRead(ctx, request)
 	isRemote := request.Snapshot == 0 && !isLocal
 	switch {
@@ -212,6 +214,7 @@ type commitTickets struct{ request, operations, erasures admission.Ticket }
 
 // admitCommit delays a commit only behind large ones. After a success the caller calls releaseCommit.
 func (g *Gateway) admitCommit(ctx context.Context, request *quirev1.CommitRequest, requestBytes int) (tickets commitTickets, err error) {
+	defer tracing.StartSpan(ctx, "gateway.admission").End()
 	// Without a majority of the nodes, each later stage may wait for its own timeout and hide the cause.
 	if err := g.config.Sequencer.CheckNodeMajority(ctx); err != nil {
 		return tickets, err

@@ -9,6 +9,7 @@ import (
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/object"
+	"github.com/palisade-docs/quire/internal/base/tracing"
 	"github.com/palisade-docs/quire/internal/cluster/homebalance"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/data/blob"
@@ -44,6 +45,8 @@ type batchItem struct {
 	appendDeadline time.Time
 	// followers are chained records. They directly follow the item in its batch and in its log entry.
 	followers []batchItem
+	// trace may be nil.
+	trace *tracing.Trace
 }
 
 // commitBatch is the transactions whose bundles are stored together.
@@ -51,6 +54,7 @@ type commitBatch struct {
 	bundles   blob.Batch
 	byteCount int
 	homeCalls []*homeCall
+	traces    tracing.Group
 	// stored is closed when ref or storeErr is set.
 	stored   chan struct{}
 	ref      object.BatchRef
@@ -101,6 +105,7 @@ func (b *batcher) submit(item batchItem) (certifier.Outcome, keyspace.Version, e
 // storeItem stores the bundles of item and sends registrations meanwhile. Its batch then waits until the caller has
 // called either proposeWithBatch or leaveBatch, so the caller must not block before that.
 func (b *batcher) storeItem(item batchItem, registrations []registration) (storedItem, *commitBatch) {
+	defer item.trace.StartSpan("gateway.batch").End()
 	stored := newStoredItem(item)
 	b.mutex.Lock()
 	batch := b.open
@@ -111,7 +116,9 @@ func (b *batcher) storeItem(item batchItem, registrations []registration) (store
 	batch.addBundles(&item)
 	for index := range registrations {
 		batch.homeCalls = registrations[index].joinCall(batch.homeCalls)
+		registrations[index].call.traces.AddMember(item.trace)
 	}
+	batch.traces.AddMember(item.trace)
 	batch.byteCount += stored.byteCount
 	batch.undecided.Add(1)
 	b.mutex.Unlock()
@@ -123,6 +130,7 @@ func (b *batcher) storeItem(item batchItem, registrations []registration) (store
 
 // proposeWithBatch returns the decisions of stored, which is proposed with the other members of batch.
 func (b *batcher) proposeWithBatch(stored storedItem, batch *commitBatch) entryResult {
+	defer stored.trace.StartSpan("gateway.proposal").End()
 	pending := b.proposer.addItem(stored)
 	batch.undecided.Done()
 	return pending.waitForResult()
@@ -133,6 +141,7 @@ func (c *commitBatch) leaveBatch() { c.undecided.Done() }
 
 // proposeLate returns the decisions of stored. It joins the proposal of the next batch, if that is due soon.
 func (b *batcher) proposeLate(stored storedItem) entryResult {
+	defer stored.trace.StartSpan("gateway.late_proposal").End()
 	pending := b.proposer.addItem(stored)
 	if pending.isFirst() {
 		b.proposer.sendUnlessClosed(pending.proposal, b.duration.StretchInterval(b.getSpacing())*time.Duration(min(b.storingCount.Load(), 1)))
@@ -192,7 +201,8 @@ func (b *batcher) runBatch(batch *commitBatch, firstItemBytes int) {
 	}
 	if batch.storeErr == nil {
 		defer func() { <-slots }()
-		batch.ref, batch.storeErr = b.storeBundles(ctx, batch.bundles)
+		batch.ref, batch.storeErr = b.storeBundles(batch.traces.Attach(ctx), batch.bundles)
+		batch.traces.Finish()
 	}
 	close(batch.stored)
 	batch.undecided.Wait()
@@ -206,7 +216,7 @@ func (b *batcher) runBatch(batch *commitBatch, firstItemBytes int) {
 
 // closeBatch takes one of slots, unless it returns an error, and closes the batch in either case.
 func (b *batcher) closeBatch(ctx context.Context, batch *commitBatch, slots chan struct{}) (err error) {
-	timer := startStage(b.metrics.queueSeconds)
+	timer := startStage(ctx, b.metrics.queueSeconds)
 	select {
 	case slots <- struct{}{}:
 	case <-ctx.Done():
@@ -223,7 +233,7 @@ func (b *batcher) closeBatch(ctx context.Context, batch *commitBatch, slots chan
 
 // storeBundles syncs bundles on a write quorum.
 func (b *batcher) storeBundles(ctx context.Context, bundles blob.Batch) (object.BatchRef, error) {
-	defer startStage(b.metrics.bundleSeconds).stop()
+	defer startStage(ctx, b.metrics.bundleSeconds).stop()
 	ref, err := b.blobs.PutBatch(ctx, bundles)
 	if err != nil && !errcode.Has(err, errcode.NoSpace) {
 		// No record was proposed, so whatever went wrong, the request had no effect.

@@ -52,7 +52,7 @@ func (g *Gateway) placeBodies(ctx context.Context, attempt *commitAttempt, writt
 		body.content = nil
 	}
 	if len(chunked) > 0 {
-		defer startStage(g.metrics.chunkSeconds).stop()
+		defer startStage(ctx, g.metrics.chunkSeconds).stop()
 		ctx, cancel := context.WithTimeout(ctx, chunkTimeout+time.Duration(chunkedBytes>>20)*storeTimeoutPerMiB)
 		defer cancel()
 		epoch, err := g.getLeaseEpoch(ctx)

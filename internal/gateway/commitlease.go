@@ -11,6 +11,7 @@ import (
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/lifetime"
+	"github.com/palisade-docs/quire/internal/base/tracing"
 	"github.com/palisade-docs/quire/internal/data/turn"
 	"github.com/palisade-docs/quire/internal/ordering/certifier"
 	"github.com/palisade-docs/quire/internal/ordering/rangelease"
@@ -128,6 +129,7 @@ func (a *commitAttempt) needsRecordLease(outcome *certifier.Outcome) bool {
 // leaseRecord waits in the queue after attempt.outcome, and returns nil when stored may be proposed again. It returns
 // errLeasePending if the wait is long, or if the record needs a new guard, which only its running caller may set.
 func (g *Gateway) leaseRecord(ctx context.Context, attempt *commitAttempt, stored *storedItem) error {
+	defer tracing.StartSpan(ctx, "gateway.lease").End()
 	record, guard, hasNewerWrite := &attempt.record, attempt.guard, attempt.outcome.Status == certifier.StatusNewerWrite
 	if attempt.isContended = true; hasNewerWrite {
 		attempt.guardVersion, attempt.guardGroup = attempt.nextSnapshot, 0

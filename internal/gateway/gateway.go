@@ -90,7 +90,7 @@ func (g *Gateway) ChooseSnapshot(ctx context.Context, requested keyspace.Version
 	if requested != 0 && g.config.Sequencer.IsVersionConfirmed(requested) {
 		return requested, nil
 	}
-	defer startStage(g.metrics.snapshotSeconds).stop()
+	defer startStage(ctx, g.metrics.snapshotSeconds).stop()
 	current, err := g.config.Sequencer.ReadVersion(ctx)
 	switch {
 	case err != nil || requested == 0:

@@ -1,19 +1,22 @@
 package gateway
 
 import (
+	"context"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/palisade-docs/quire/internal/base/tracing"
 )
 
 type metrics struct {
-	turnSeconds, snapshotSeconds, readSeconds    prometheus.Observer
-	resolveSeconds, chunkSeconds, queueSeconds   prometheus.Observer
-	bundleSeconds, certifySeconds, commitSeconds prometheus.Observer
-	batchRecords, registerSeconds                prometheus.Observer
-	committedCount, abortedCount, undecidedCount prometheus.Counter
-	lateCount                                    prometheus.Counter
+	turnSeconds, snapshotSeconds, readSeconds      stage
+	resolveSeconds, chunkSeconds, queueSeconds     stage
+	bundleSeconds, certifySeconds, registerSeconds stage
+	batchRecords, commitSeconds                    prometheus.Observer
+	committedCount, abortedCount, undecidedCount   prometheus.Counter
+	lateCount                                      prometheus.Counter
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
@@ -27,15 +30,15 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		Name: "quire_gateway_commit_requests_total", Help: "Commit requests by result.",
 	}, []string{"result"})
 	return &metrics{
-		registerSeconds: stages.WithLabelValues("register"),
-		turnSeconds:     stages.WithLabelValues("turn"),
-		snapshotSeconds: stages.WithLabelValues("snapshot"),
-		readSeconds:     stages.WithLabelValues("read"),
-		resolveSeconds:  stages.WithLabelValues("resolve"),
-		chunkSeconds:    stages.WithLabelValues("chunks"),
-		queueSeconds:    stages.WithLabelValues("queue"),
-		bundleSeconds:   stages.WithLabelValues("bundle"),
-		certifySeconds:  stages.WithLabelValues("certify"),
+		registerSeconds: newStage(stages, "register"),
+		turnSeconds:     newStage(stages, "turn"),
+		snapshotSeconds: newStage(stages, "snapshot"),
+		readSeconds:     newStage(stages, "read"),
+		resolveSeconds:  newStage(stages, "resolve"),
+		chunkSeconds:    newStage(stages, "chunks"),
+		queueSeconds:    newStage(stages, "queue"),
+		bundleSeconds:   newStage(stages, "bundle"),
+		certifySeconds:  newStage(stages, "certify"),
 		commitSeconds:   stages.WithLabelValues("commit"),
 		batchRecords: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: "quire_gateway_batch_records", Help: "Records in each proposed batch.",
@@ -50,11 +53,28 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 	}
 }
 
+// stage is observed in a histogram for every request, and is a span of the traced ones.
+type stage struct {
+	observer prometheus.Observer
+	spanName string
+}
+
+func newStage(stages *prometheus.HistogramVec, label string) stage {
+	return stage{observer: stages.WithLabelValues(label), spanName: "gateway." + label}
+}
+
 type stageTimer struct {
-	observer  prometheus.Observer
+	stage     stage
+	trace     *tracing.Trace
 	startedAt time.Time
 }
 
-func startStage(observer prometheus.Observer) stageTimer { return stageTimer{observer, time.Now()} }
+func startStage(ctx context.Context, started stage) stageTimer {
+	return stageTimer{started, tracing.GetTrace(ctx), time.Now()}
+}
 
-func (t stageTimer) stop() { t.observer.Observe(time.Since(t.startedAt).Seconds()) }
+func (t stageTimer) stop() {
+	now := time.Now()
+	t.stage.observer.Observe(now.Sub(t.startedAt).Seconds())
+	t.trace.AddSpan(t.stage.spanName, t.startedAt, now)
+}

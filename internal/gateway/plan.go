@@ -10,6 +10,7 @@ import (
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/object"
 	"github.com/palisade-docs/quire/internal/base/processor"
+	"github.com/palisade-docs/quire/internal/base/tracing"
 	"github.com/palisade-docs/quire/internal/data/shard"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
@@ -61,13 +62,14 @@ type planner struct {
 
 // planCommit resolves writes, stores their bodies, and fills the keys and ranges of attempt.record.
 func (g *Gateway) planCommit(ctx context.Context, attempt *commitAttempt, writes []write) ([]object.Mutation, error) {
+	defer tracing.StartSpan(ctx, "gateway.plan").End()
 	record, reads, p := &attempt.record, &attempt.reads, &attempt.planner
 	clientReadKeys := sortDistinct(slices.Clone(reads.keys))
 	*p = planner{
 		shards: g.shards, snapshot: record.Snapshot, reads: reads,
 		states: make([]keyState, 0, 2*len(writes)), memory: memoryMeter{ctx: ctx},
 	}
-	timer := startStage(g.metrics.resolveSeconds)
+	timer := startStage(ctx, g.metrics.resolveSeconds)
 	if len(writes) == 1 && writes[0].past != nil {
 		attempt.revert = new(quirev1.RevertResult)
 		if err := (revertPlan{planner: p, write: writes[0], result: attempt.revert}).planWrites(ctx, g.pinRevertSource); err != nil {

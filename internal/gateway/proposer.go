@@ -7,6 +7,7 @@ import (
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/base/tracing"
 	"github.com/palisade-docs/quire/internal/data/turn"
 	"github.com/palisade-docs/quire/internal/ordering/certifier"
 	"github.com/palisade-docs/quire/internal/ordering/sequencer"
@@ -32,6 +33,8 @@ type storedItem struct {
 	ticket turn.Ticket
 	// leaseID, unless it is 0, is the value of sequencerpb.Order.LeaseIds for the first record.
 	leaseID uint64
+	// trace may be nil.
+	trace *tracing.Trace
 	// err is set if the bundles were not stored.
 	err error
 }
@@ -39,6 +42,7 @@ type storedItem struct {
 func newStoredItem(item batchItem) storedItem {
 	stored := storedItem{
 		run: certifier.Run{Records: [][]byte{item.record}}, byteCount: len(item.record) + len(item.bundle), deadline: item.deadline, appendDeadline: item.appendDeadline,
+		trace: item.trace,
 	}
 	for _, follower := range item.followers {
 		stored.run.Records = append(stored.run.Records, follower.record)
@@ -69,6 +73,7 @@ type proposal struct {
 	runs                   []certifier.Run
 	recordCount, byteCount int
 	order                  sequencerpb.Order
+	traces                 tracing.Group
 	// deadline and appendDeadline are the earliest of the items, or zero.
 	deadline, appendDeadline time.Time
 	// closed is closed when the proposal accepts no more items, and done when result is set.
@@ -84,6 +89,7 @@ func (p *proposal) appendItem(item storedItem) pendingItem {
 	pending := pendingItem{proposal: p, offset: p.recordCount, recordCount: len(item.run.Records)}
 	p.runs, p.recordCount, p.byteCount = append(p.runs, item.run), p.recordCount+pending.recordCount, p.byteCount+item.byteCount
 	p.deadline, p.appendDeadline = selectEarlierDeadline(p.deadline, item.deadline), selectEarlierDeadline(p.appendDeadline, item.appendDeadline)
+	p.traces.AddMember(item.trace)
 	if item.leaseID != 0 {
 		if p.order.LeaseIds == nil {
 			p.order.LeaseIds = map[uint32]uint64{}
@@ -220,9 +226,9 @@ func (p *proposer) sendUnlessClosed(own *proposal, delay time.Duration) {
 
 func (p *proposer) sendProposal(closed *proposal) {
 	defer close(closed.done)
-	defer startStage(p.metrics.certifySeconds).stop()
+	ctx := closed.traces.Attach(context.Background())
+	defer startStage(ctx, p.metrics.certifySeconds).stop()
 	p.metrics.batchRecords.Observe(float64(closed.recordCount))
-	ctx := context.Background()
 	if !closed.deadline.IsZero() {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithDeadline(ctx, closed.deadline)

@@ -80,7 +80,7 @@ func (g *Gateway) readSpeculatively(ctx context.Context, request *quirev1.ReadRe
 	round := g.config.Sequencer.BeginReadVersion()
 	memory := newReadMeter(ctx, request)
 	response, readErr := g.readMetered(ctx, memory, request, recent, false, false)
-	timer := startStage(g.metrics.snapshotSeconds)
+	timer := startStage(ctx, g.metrics.snapshotSeconds)
 	snapshot, err := round.WaitForVersion(ctx)
 	timer.stop()
 	switch {
@@ -103,7 +103,7 @@ func (g *Gateway) readAtSnapshot(ctx context.Context, request *quirev1.ReadReque
 
 // readMetered is readAtSnapshot that charges its results to memory.
 func (g *Gateway) readMetered(ctx context.Context, memory *memoryMeter, request *quirev1.ReadRequest, snapshot keyspace.Version, isLocal, shouldSeal bool) (*quirev1.ReadResponse, error) {
-	defer startStage(g.metrics.readSeconds).stop()
+	defer startStage(ctx, g.metrics.readSeconds).stop()
 	response := &quirev1.ReadResponse{Snapshot: snapshot, Lists: make([]*quirev1.ListResult, len(request.Lists))}
 	response.IsNodeSlow, response.PrimaryNodeId = g.isMarkedSlow(), g.config.View.GetState().PrimaryID
 	response.ReadWindowMs = g.config.View.GetState().Map.Settings.GetReadWindowMs()

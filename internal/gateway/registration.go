@@ -10,6 +10,7 @@ import (
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/object"
+	"github.com/palisade-docs/quire/internal/base/tracing"
 	"github.com/palisade-docs/quire/internal/cluster/homebalance"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/data/turn"
@@ -54,6 +55,7 @@ type registration struct {
 type homeCall struct {
 	home    topology.NodeID
 	request gatewaypb.BeginWritesRequest
+	traces  tracing.Group
 	// results is set when done is closed, and is nil after a failure.
 	done    chan struct{}
 	results []*gatewaypb.BeginWriteResponse
@@ -73,7 +75,7 @@ func (r *registration) joinCall(calls []*homeCall) []*homeCall {
 func (c *homeCall) sendRequest(peers *topology.Peers, meter *homebalance.Meter) {
 	defer close(c.done)
 	home, startTime := peers.GetPeer(c.home), time.Now()
-	ctx, cancel := home.WithSuspicionTimeout(context.Background(), homeTimeout, homeTimeout+busyHomeTimeout)
+	ctx, cancel := home.WithSuspicionTimeout(c.traces.Attach(context.Background()), homeTimeout, homeTimeout+busyHomeTimeout)
 	defer cancel()
 	if response, _ := beginWritesMethod.Call(ctx, home, &c.request); len(response.GetResults()) == len(c.request.Writes) {
 		c.results = response.Results

@@ -4,11 +4,15 @@ import (
 	"cmp"
 	"context"
 	"slices"
+
+	"github.com/palisade-docs/quire/internal/base/tracing"
 )
 
 // submitCommit sets the outcome of attempt, and those of the members of its write group.
 func (g *Gateway) submitCommit(ctx context.Context, attempt *commitAttempt, item batchItem) (err error) {
+	item.trace = tracing.GetTrace(ctx)
 	if attempt.group.GetIndex() > 0 {
+		defer item.trace.StartSpan("gateway.write_group").End()
 		attempt.outcome, attempt.nextSnapshot, err = g.submitFollower(attempt, item)
 		return err
 	}
@@ -58,7 +62,7 @@ func (g *Gateway) storeAndPropose(ctx context.Context, attempt *commitAttempt, i
 
 // finishChecks returns nil once the homes let the commit proceed, and its unchecked keys are known to be absent.
 func (g *Gateway) finishChecks(ctx context.Context, attempt *commitAttempt, registrations []registration, otherKeys []string) error {
-	defer startStage(g.metrics.registerSeconds).stop()
+	defer startStage(ctx, g.metrics.registerSeconds).stop()
 	return runTasks(ctx, len(registrations)+min(len(otherKeys), 1), true, func(ctx context.Context, index int) error {
 		if index == len(registrations) {
 			return checkAbsence(ctx, g.shards, attempt.record.Snapshot, otherKeys)

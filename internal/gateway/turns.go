@@ -10,6 +10,7 @@ import (
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/base/tracing"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/data/turn"
 	"github.com/palisade-docs/quire/internal/gateway/gatewaypb"
@@ -212,6 +213,7 @@ func (g *Gateway) admitTurn(ctx context.Context, request *quirev1.ReadRequest, d
 	if !g.config.IsBusy() {
 		return admission.Ticket{}, nil
 	}
+	defer tracing.StartSpan(ctx, "gateway.turn_slot").End()
 	if !deadline.IsZero() {
 		// The queue predicts the mean duration, which half of the transactions exceed.
 		deadline = deadline.Add(-time.Until(deadline) / 2)
@@ -234,7 +236,7 @@ func (g *Gateway) waitForTurn(ctx context.Context, name string, ticket turn.Tick
 
 // waitForTicket is turn.Table.WaitForTurn with statistics.
 func (g *Gateway) waitForTicket(ctx context.Context, name string, ticket turn.Ticket, minSnapshot keyspace.Version, timeout time.Duration) (turn.State, keyspace.Version) {
-	timer := startStage(g.metrics.turnSeconds)
+	timer := startStage(ctx, g.metrics.turnSeconds)
 	defer timer.stop()
 	state, snapshot := g.config.Turns.WaitForTurn(ctx, ticket, minSnapshot, timeout)
 	g.Statistics.RecordTurnWait(name, time.Since(timer.startedAt), state != turn.StateWaiting)

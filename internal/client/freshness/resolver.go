@@ -11,6 +11,7 @@ import (
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/lifetime"
+	"github.com/palisade-docs/quire/internal/base/tracing"
 	"github.com/palisade-docs/quire/internal/client/routing"
 	"github.com/palisade-docs/quire/internal/rpc/api"
 	"github.com/palisade-docs/quire/internal/rpc/pacing"
@@ -78,6 +79,7 @@ func (r *Resolver) resolveQueries(ctx context.Context, queries [][]string) (roun
 
 // WaitForAnswer also returns the gateway that answered. Its error is that of ctx, or one that other queries share.
 func (q Query) WaitForAnswer(ctx context.Context) (api.Freshness, *routing.Gateway, error) {
+	defer tracing.StartSpan(ctx, "client.snapshot").End()
 	if !q.round.WaitUntilDone(ctx) {
 		return api.Freshness{}, nil, ctx.Err()
 	}

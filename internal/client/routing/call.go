@@ -13,6 +13,7 @@ import (
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/lifetime"
+	"github.com/palisade-docs/quire/internal/base/tracing"
 	"github.com/palisade-docs/quire/internal/rpc/transport"
 )
 
@@ -242,6 +243,7 @@ func (c *call[Request, Response]) sendInOrder(target *Gateway) (*Response, error
 // waitForRetry returns false if the call has ended. overloaded is the gateway that has just refused for
 // its load with refusal, or nil. While the budget is empty, the next attempt must go to failover.
 func (c *call[Request, Response]) waitForRetry(backoff time.Duration, overloaded *Gateway, refusal error) (failover *Gateway, mayRetry bool) {
+	defer tracing.StartSpan(c.ctx, "client.retry").End()
 	var released <-chan struct{}
 	if key := (backlogKey{overloaded, c.backlogFlow}); key.flow != "" && isSaturationError(refusal) {
 		waiter := c.router.backlog.addWaiter(key, c.backlogDeadline, !errors.Is(refusal, errBehindBacklog))

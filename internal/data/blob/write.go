@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/base/tracing"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/data/blob/blobpb"
@@ -120,7 +121,7 @@ func (w *write) run(ctx context.Context, beforeSend func(*topologypb.BlobGroup))
 				if beforeSend != nil && len(w.attempts) == 0 {
 					beforeSend(group)
 				}
-				w.startAttempt(group, transport.RetainRequest(ctx))
+				w.startAttempt(group, transport.RetainRequest(ctx), tracing.GetTrace(ctx))
 				timer.Reset(hedgeDelay)
 			case len(w.runningIDs) == 0 && errcode.Has(w.lastErr, errcode.NoSpace):
 				return nil, w.lastErr
@@ -164,12 +165,12 @@ func (w *write) chooseGroup(mayUseAnyGroup bool) *topologypb.BlobGroup {
 	return group
 }
 
-func (w *write) startAttempt(group *topologypb.BlobGroup, releaseItems func()) {
+func (w *write) startAttempt(group *topologypb.BlobGroup, releaseItems func(), trace *tracing.Trace) {
 	if len(w.runningIDs) > 0 {
 		w.client.metrics.hedgedWrites.Inc()
 	}
 	// The calls outlive the caller's context, so that the slowest members get their copies too.
-	ctx, cancel := context.WithTimeout(w.client.tasks.GetContext(), callTimeout)
+	ctx, cancel := context.WithTimeout(trace.Attach(w.client.tasks.GetContext()), callTimeout)
 	current := &attempt{
 		group: group, startTime: time.Now(), calls: make([]memberCall, len(group.Members)),
 		cancel: cancel, releaseItems: releaseItems, runningCount: len(group.Members),

@@ -10,6 +10,7 @@ import (
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/object"
+	"github.com/palisade-docs/quire/internal/base/tracing"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/data/retention"
 	"github.com/palisade-docs/quire/internal/data/shard/store"
@@ -34,6 +35,7 @@ func (r *Replica) reachVersion(ctx context.Context, version keyspace.Version, ti
 	if r.progress.getApplied() >= version {
 		return true
 	}
+	defer tracing.StartSpan(ctx, "replica.apply").End()
 	startTime := time.Now()
 	isReached := r.progress.waitForVersion(ctx, version, timeout, true)
 	r.metrics.waitSeconds.Observe(time.Since(startTime).Seconds())

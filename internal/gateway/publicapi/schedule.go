@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/base/tracing"
 	"github.com/palisade-docs/quire/internal/gateway"
 	"github.com/palisade-docs/quire/internal/rpc/admission"
 	"github.com/palisade-docs/quire/internal/rpc/api"
@@ -50,7 +51,9 @@ func scheduleHandler[Request, Response any](s *Server, methodName string, handle
 	}
 	return func(ctx context.Context, request *Request) (response *Response, err error) {
 		requestBytes := any(request).(sizedMessage).SizeVT()
+		span := tracing.StartSpan(ctx, "gateway.scheduler")
 		grant, err := s.scheduler.StartRequest(ctx, classifyRequest(getPrincipalName(ctx), request, requestBytes))
+		span.End()
 		if err != nil {
 			return nil, errcode.New(errcode.Overloaded, "%s", errcode.From(err).Message)
 		}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/lifetime"
+	"github.com/palisade-docs/quire/internal/base/tracing"
 )
 
 // maxPendingProposals bounds the proposals that are appended but not yet applied.
@@ -15,7 +16,8 @@ const promotionPollInterval = time.Millisecond
 
 // proposal is a Propose call that waits for its entry to be applied.
 type proposal struct {
-	startTime time.Time
+	// commitTime and applyTime are set before done is closed, unless err is.
+	startTime, commitTime, applyTime time.Time
 	// done is closed once result and err are set.
 	done   chan struct{}
 	result any
@@ -54,13 +56,21 @@ func (n *Node) ProposeAndNotify(ctx context.Context, data []byte, onAppend func(
 	if err != nil {
 		return nil, err
 	}
+	appendTime := time.Now()
 	onAppend()
 	select {
 	case <-p.done:
+		p.recordSpans(tracing.GetTrace(ctx), appendTime)
 		return p.result, p.err
 	case <-ctx.Done():
 		return nil, errcode.New(errcode.OutcomeUnknown, "the proposal was appended but not yet applied: %v", ctx.Err())
 	}
+}
+
+func (p *proposal) recordSpans(trace *tracing.Trace, appendTime time.Time) {
+	trace.AddSpan("leader.append", p.startTime, appendTime)
+	trace.AddSpan("leader.raft", appendTime, p.commitTime)
+	trace.AddSpan("leader.certification", p.commitTime, p.applyTime)
 }
 
 // isPromoting reports whether the node leads, and its log has an uncommitted promotion. Proposals wait for
@@ -100,7 +110,8 @@ func (n *Node) observeCommit(previousIndex uint64) {
 	}
 	for index := max(previousIndex, n.leadership.firstIndex) + 1; index <= n.log.State.Commit; index++ {
 		if p := n.proposals[index]; p != nil {
-			n.metrics.commitSeconds.Observe(time.Since(p.startTime).Seconds())
+			p.commitTime = time.Now()
+			n.metrics.commitSeconds.Observe(p.commitTime.Sub(p.startTime).Seconds())
 		}
 	}
 }
@@ -108,7 +119,7 @@ func (n *Node) observeCommit(previousIndex uint64) {
 func (n *Node) finishProposal(index uint64, result any) {
 	if p := n.proposals[index]; p != nil {
 		delete(n.proposals, index)
-		p.result = result
+		p.result, p.applyTime = result, time.Now()
 		close(p.done)
 	}
 }

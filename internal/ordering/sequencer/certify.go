@@ -7,6 +7,7 @@ import (
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/base/tracing"
 	"github.com/palisade-docs/quire/internal/ordering/certifier"
 	"github.com/palisade-docs/quire/internal/ordering/sequencer/sequencerpb"
 	"github.com/palisade-docs/quire/internal/rpc/pacing"
@@ -27,6 +28,8 @@ type entryPart struct {
 	appendDeadline *sequencerpb.LeaderTime
 	order          *sequencerpb.Order
 	isResend       bool
+	// trace may be nil.
+	trace *tracing.Trace
 	// blockedIndexes lists the records that a range lease has removed from body.
 	blockedIndexes []int
 	// When the entry is decided, either refusalTime or outcomes is set.
@@ -41,13 +44,15 @@ func (s *Server) certify(ctx context.Context, request *sequencerpb.ProposeReques
 	if err := s.checkVersions(); err != nil {
 		return nil, err
 	}
+	precheckSpan := tracing.StartSpan(ctx, "leader.precheck")
 	err = s.machine.PrecheckBatch(ctx, request.Body, func(body []byte) (err error) {
 		recordCount, hasRecords := certifier.CountRecords(body)
 		if !hasRecords {
 			_, err = s.appendEntry(ctx, body, &appendOrder{})
 			return err
 		}
-		part := &entryPart{body: body, recordCount: recordCount, appendDeadline: request.AppendDeadline, order: request.Order, isResend: request.IsResend}
+		part := &entryPart{body: body, recordCount: recordCount, appendDeadline: request.AppendDeadline, order: request.Order, isResend: request.IsResend, trace: tracing.GetTrace(ctx)}
+		precheckSpan.End()
 		response, err = s.certifyPart(ctx, part, request)
 		return err
 	})
@@ -56,8 +61,10 @@ func (s *Server) certify(ctx context.Context, request *sequencerpb.ProposeReques
 
 // certifyPart adds part to the next entry, and returns its decisions.
 func (s *Server) certifyPart(ctx context.Context, part *entryPart, request *sequencerpb.ProposeRequest) (*sequencerpb.ProposeResponse, error) {
+	defer part.trace.AddSpanSinceLast("leader.reply")
 	var entry *pacing.Round[*entryPart, keyspace.Version]
 	s.arrivals.submitInOrder(ctx, request.Order, func() {
+		part.trace.AddSpanSinceLast("leader.predecessors")
 		entry, _ = s.entries.SubmitItem(s.tasks, part, len(part.body), pacing.Spacing{Interval: entryInterval}, s.appendParts)
 	})
 	if !entry.WaitUntilDone(ctx) {
@@ -83,6 +90,13 @@ func (s *Server) certifyPart(ctx context.Context, part *entryPart, request *sequ
 
 // appendParts appends the records that meet their deadlines and that no lease blocks as one entry, and returns the version after it.
 func (s *Server) appendParts(ctx context.Context, parts []*entryPart) (keyspace.Version, error) {
+	var traces tracing.Group
+	for _, part := range parts {
+		part.trace.AddSpanSinceLast("leader.entry")
+		traces.AddMember(part.trace)
+	}
+	ctx = traces.Attach(ctx)
+	appendSpan := tracing.StartSpan(ctx, "leader.lease_check")
 	now, bodies := s.readLeaderTime(), make([][]byte, 0, len(parts))
 	parts = slices.DeleteFunc(parts, func(part *entryPart) bool {
 		if deadline := part.appendDeadline; deadline != nil && (deadline.ClockId != now.ClockId || deadline.ElapsedMs < now.ElapsedMs) {
@@ -92,6 +106,7 @@ func (s *Server) appendParts(ctx context.Context, parts []*entryPart) (keyspace.
 	})
 	order, endAppend := s.leases.beginAppend(parts)
 	defer endAppend()
+	appendSpan.End()
 	for _, part := range parts {
 		if part.body != nil {
 			bodies = append(bodies, part.body)

@@ -9,6 +9,7 @@ import (
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/lifetime"
+	"github.com/palisade-docs/quire/internal/base/tracing"
 	"github.com/palisade-docs/quire/internal/cluster/environment"
 	"github.com/palisade-docs/quire/internal/ordering/certifier"
 	"github.com/palisade-docs/quire/internal/ordering/certifier/certifierpb"
@@ -82,10 +83,12 @@ func (s *Server) propose(ctx context.Context, request *sequencerpb.ProposeReques
 
 // appendEntry stamps body, and returns its result once this voter has applied it.
 func (s *Server) appendEntry(ctx context.Context, body []byte, order *appendOrder) (*certifier.Result, error) {
+	span := tracing.StartSpan(ctx, "leader.append_order")
 	body = certifier.CompressBody(body)
 	order.waitForPredecessor()
 	entryTime := certifier.EntryTime{WallTimeMs: s.voters.readEntryTimeMs(ctx, s.log.IsLeader()), ElapsedMs: s.logClock.beginEntry(s.log.GetStatus().Term)}
 	defer s.logClock.endEntry()
+	span.End()
 	applied, err := s.log.ProposeAndNotify(ctx, certifier.StampEntry(entryTime, body), order.releaseSuccessors)
 	if err != nil {
 		return nil, err

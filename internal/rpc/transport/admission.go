@@ -75,7 +75,7 @@ func (c *serverConnection) readRequest(parent context.Context, reader *frameRead
 	ctx, cancel := context.WithCancel(parent)
 	handler, err := c.server.findRegistration(header.methodID)
 	if err == nil && admit != nil {
-		ctx, err = admit(ctx, handler.name, header.payloadBytes)
+		ctx, err = admit(ctx, handler.name, header.payloadBytes-header.trailerBytes)
 	}
 	if err != nil {
 		cancel()
@@ -95,7 +95,7 @@ func (c *serverConnection) readRequest(parent context.Context, reader *frameRead
 	case header.kind == kindOneWay:
 		c.dispatchOneWay(ctx, cancel, handler, request)
 	default:
-		err = c.dispatchCall(ctx, cancel, handler, request, pooled)
+		err = c.dispatchCall(ctx, cancel, handler, request, pooled, header.trailerBytes > 0)
 	}
 	return err
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/release"
+	"github.com/palisade-docs/quire/internal/base/tracing"
 )
 
 const (
@@ -35,6 +36,9 @@ type clientConnection struct {
 	isSilent      atomic.Bool
 	// serverSupport is nil unless the server has stated it in the handshake.
 	serverSupport atomic.Pointer[release.Support]
+	// acceptsTracing is set before isEstablished.
+	acceptsTracing bool
+	clockOffset    tracing.ClockOffset
 
 	creationTime time.Time
 	// lastSendTime is when the last one-way request was queued, in nanoseconds since creationTime.
@@ -60,11 +64,14 @@ type outgoingCall struct {
 	id         uint64
 	startTime  time.Time
 	result     chan callResult
+	// report is the payload of the call's kindTraceReport, or nil. Only the reader sets it.
+	report []byte
 }
 
 type callResult struct {
-	reply frame
-	err   error
+	reply  frame
+	report []byte
+	err    error
 }
 
 func newClientConnection(peer *Peer, lane Lane, cancelDial context.CancelFunc, isProbe bool) *clientConnection {
@@ -95,6 +102,7 @@ func (c *clientConnection) run(dialContext context.Context) {
 	socket, header, err := c.peer.pool.dialAndUpgrade(dialContext, c.peer, c.lane)
 	if err == nil {
 		c.serverSupport.Store(parseSupport(header))
+		c.acceptsTracing = header.Get(tracingHeader) != ""
 		if err = c.establish(socket, header.Get(clusterIDHeader)); err != nil {
 			closeSocket(socket)
 		} else {
@@ -143,8 +151,10 @@ func (c *clientConnection) readReplies(socket net.Conn) error {
 		switch reply.kind {
 		case kindResponse, kindError, kindRefusal:
 			if call := c.removeCall(reply.callID); call != nil {
-				call.result <- callResult{reply: reply}
+				call.result <- callResult{reply: reply, report: call.report}
 			}
+		case kindTraceReport:
+			c.storeReport(reply)
 		case kindPong:
 			if reply.methodID > 0 {
 				byteCount, _ := binary.Uvarint(reply.payload)
@@ -217,7 +227,7 @@ func (c *clientConnection) startCall(methodID uint32, request encoder, requestBy
 	c.expectBytesLocked()
 	c.mutex.Unlock()
 
-	header := frameHeader{kind: kindRequest, callID: call.id, methodID: methodID}
+	header := frameHeader{kind: getRequestKind(request), callID: call.id, methodID: methodID}
 	if err := c.queue.enqueue(header, request, requestBytes, overflowFail, mode); err != nil {
 		c.removeCall(call.id)
 		return nil, err
@@ -233,7 +243,7 @@ func (c *clientConnection) allocateCallLocked() *outgoingCall {
 		call = &outgoingCall{connection: c, result: make(chan callResult, 1)}
 	}
 	c.lastCallID++
-	call.id, call.startTime = c.lastCallID, time.Now()
+	call.id, call.startTime, call.report = c.lastCallID, time.Now(), nil
 	return call
 }
 
@@ -247,7 +257,7 @@ func (c *clientConnection) removeCall(id uint64) *outgoingCall {
 }
 
 // waitForReply returns the server's reply, or the reason why none will be delivered.
-func (o *outgoingCall) waitForReply(ctx context.Context) (frame, error) {
+func (o *outgoingCall) waitForReply(ctx context.Context) callResult {
 	connection := o.connection
 	var result callResult
 	startTime := connection.queue.pacer.beginCall()
@@ -267,7 +277,7 @@ func (o *outgoingCall) waitForReply(ctx context.Context) (frame, error) {
 		connection.freeCalls = append(connection.freeCalls, o)
 	}
 	connection.mutex.Unlock()
-	return result.reply, result.err
+	return result
 }
 
 // sendOneWay queues a one-way request, also while the connection is dialing.

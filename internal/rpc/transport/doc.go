@@ -15,5 +15,5 @@
 //   - An idle connection has one goroutine on each side, one 4 KiB buffer and no periodic timer.
 //
 // frame.go defines the wire format, upgrade.go the handshake, liveness.go the failure detector and
-// traffic.go the counters of sent messages.
+// traffic.go the counters of sent messages. tracedcall.go carries a tracing.Trace across a call.
 package transport

@@ -42,6 +42,8 @@ const (
 	kindOneWay  frameKind = 2 // a request without a call id or a response
 	kindCancel  frameKind = 3
 	kindPing    frameKind = 4
+	// kindTracedRequest is kindRequest with a tracing.RequestTrailer behind the message. See tracedcall.go.
+	kindTracedRequest frameKind = 10
 )
 
 // Frames from the serving side.
@@ -51,6 +53,8 @@ const (
 	kindRefusal  frameKind = 7 // the call's handler did not run; a retry may succeed
 	kindPong     frameKind = 8 // answers a ping, or reports arriving bytes, whose count is its payload
 	kindFatal    frameKind = 9 // the server closes the connection for a protocol violation
+	// kindTraceReport precedes the reply of a kindTracedRequest that asks for it.
+	kindTraceReport frameKind = 11
 )
 
 type frameHeader struct {

@@ -59,6 +59,8 @@ type receivedHeader struct {
 	frameHeader
 	payloadBytes    int
 	payloadChecksum uint32
+	// trailerBytes is the part of the payload that follows the message.
+	trailerBytes int
 }
 
 // readHeader must be followed by readBody or discardPayload.

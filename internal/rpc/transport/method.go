@@ -7,6 +7,7 @@ import (
 
 	"github.com/palisade-docs/quire/internal/base/codec"
 	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/base/tracing"
 )
 
 // Lane is a traffic class. Each lane has its own connection to a peer, and its own handler limits.
@@ -44,6 +45,7 @@ type methodInfo struct {
 	id         uint32
 	lane       Lane
 	isLongPoll bool
+	spanNames  *tracing.CallNames
 
 	isRepeatable         bool
 	hasResponseAdmission bool
@@ -63,7 +65,7 @@ type Method[Request, Response any, RequestPointer MessagePointer[Request], Respo
 func NewMethod[Request, Response any, RequestPointer MessagePointer[Request], ResponsePointer MessagePointer[Response]](
 	name string, lane Lane,
 ) Method[Request, Response, RequestPointer, ResponsePointer] {
-	info := methodInfo{name: name, id: codec.ComputeChecksum([]byte(name)), lane: lane, isRepeatable: lane == LaneBulk}
+	info := methodInfo{name: name, id: codec.ComputeChecksum([]byte(name)), lane: lane, isRepeatable: lane == LaneBulk, spanNames: tracing.NewCallNames(name)}
 	registerMethodCounters(info)
 	return Method[Request, Response, RequestPointer, ResponsePointer]{info: info}
 }

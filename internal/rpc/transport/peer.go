@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/release"
+	"github.com/palisade-docs/quire/internal/base/tracing"
 )
 
 const (
@@ -97,24 +98,32 @@ func (p *Peer) call(ctx context.Context, method methodInfo, request encoder) ([]
 		return nil, newTooLargeError(method.name+" request", requestBytes)
 	}
 	var call *outgoingCall
+	var sendTime time.Time
+	trace := tracing.GetTrace(ctx)
+	if trace != nil {
+		sendTime = time.Now()
+	}
 	meter, _ := ctx.Value(transferMeterKey{}).(*TransferMeter)
 	err := p.useConnection(method.lane, func(connection *clientConnection) (err error) {
 		if err = connection.waitUntilDialed(ctx); err == nil {
 			err = connection.checkCall(method, request)
 		}
 		if err == nil {
-			call, err = connection.startCallWithinBudget(ctx, method.id, request, requestBytes)
+			payload, payloadBytes := connection.addTrailer(ctx, trace, request, requestBytes)
+			call, err = connection.startCallWithinBudget(ctx, method.id, payload, payloadBytes)
 			// A request that finds the send queue full stays metered, since its retry waits for the link.
 			meter.addCall(connection)
 		}
 		return err
 	})
 	if err != nil {
+		p.recordCall(trace, method, sendTime, nil, nil)
 		return nil, newNotSentError(method.name, p.target, err).withContextError(ctx.Err())
 	}
 	defer meter.removeCall(call.connection)
-	reply, err := call.waitForReply(ctx)
-	switch {
+	result := call.waitForReply(ctx)
+	p.recordCall(trace, method, sendTime, call.connection, result.report)
+	switch reply, err := result.reply, result.err; {
 	case err != nil:
 		if ctx.Value(retireOnCancelKey{}) != nil {
 			call.connection.retireConnection()

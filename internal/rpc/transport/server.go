@@ -16,6 +16,7 @@ import (
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/release"
+	"github.com/palisade-docs/quire/internal/base/tracing"
 	"github.com/palisade-docs/quire/internal/rpc/admission"
 )
 
@@ -199,6 +200,7 @@ func (s *Server) callLocal(ctx context.Context, method methodInfo, target Target
 	if err != nil {
 		return nil, newNotSentError(method.name, target, err)
 	}
+	defer tracing.StartSpan(ctx, method.spanNames.Server).End()
 	response, err := handler.invoke(ctx, request)
 	if err == nil {
 		return response, nil

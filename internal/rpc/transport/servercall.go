@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/base/tracing"
 )
 
 // serverCall is a received request that expects a response.
@@ -20,6 +21,8 @@ type serverCall struct {
 	request Message
 	// startTime is the result of writePacer.beginCall.
 	startTime time.Time
+	// reportedTrace is nil unless the caller asks for its spans.
+	reportedTrace *tracing.Trace
 }
 
 func (c *serverCall) decodeRequest() (err error) {
@@ -41,7 +44,7 @@ func (c *serverCall) invokeHandler(ctx context.Context) (Message, error) {
 
 // dispatchCall starts or refuses a call. It returns an error only if the connection must close.
 // It takes over ctx, which may be an AdmittedCall.
-func (c *serverConnection) dispatchCall(ctx context.Context, cancel context.CancelFunc, handler *registration, request frame, pooled *pooledRequest) error {
+func (c *serverConnection) dispatchCall(ctx context.Context, cancel context.CancelFunc, handler *registration, request frame, pooled *pooledRequest, isTraced bool) error {
 	callCount, err := c.addCall(request.callID, cancel)
 	if err != nil {
 		cancel()
@@ -49,6 +52,9 @@ func (c *serverConnection) dispatchCall(ctx context.Context, cancel context.Canc
 		return err
 	}
 	call := &serverCall{ctx: ctx, handler: handler, id: request.callID, payload: request.payload, pooled: pooled, startTime: c.queue.pacer.beginCall()}
+	if isTraced {
+		call.payload, call.reportedTrace = removeTrailer(ctx, call.payload)
+	}
 	switch {
 	case handler.isLongPoll:
 		err = c.startLongPoll(call)
@@ -79,6 +85,7 @@ func (c *serverConnection) refuseCall(call *serverCall, err error) {
 // runCall runs the handler and queues its response. If isBatched, the caller must call sendQueue.flushFrames.
 func (c *serverConnection) runCall(call *serverCall, isBatched bool) {
 	ctx, handler, callID := call.ctx, call.handler, call.id
+	call.reportedTrace.AddSpanSinceLast(handler.spanNames.Dispatch)
 	var response Message
 	var err error
 	if handler.hasResponseAdmission && c.server.admitResponse != nil {
@@ -108,6 +115,7 @@ func (c *serverConnection) runCall(call *serverCall, isBatched bool) {
 	if isCanceled {
 		return
 	}
+	c.queueReport(call)
 	if isBatched {
 		mode = flushDeferred
 	}

@@ -115,6 +115,9 @@ func (c *serverConnection) readRequests(source io.Reader) error {
 		case header.kind == kindRequest:
 			c.isPongDeferred = false
 			err = c.readRequest(c.valueContext, reader, header)
+		case header.kind == kindTracedRequest:
+			c.isPongDeferred = false
+			err = c.readTracedRequest(reader, header)
 		case header.kind == kindOneWay:
 			err = c.readRequest(oneWayContext, reader, header)
 		case header.kind == kindCancel && header.payloadBytes == 0:

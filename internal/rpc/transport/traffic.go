@@ -42,6 +42,7 @@ var (
 	countersByMethodID sync.Map
 	cancelCounters     = &methodCounters{name: "transport.Cancel"}
 	pingCounters       = &methodCounters{name: "transport.Ping"}
+	reportCounters     = &methodCounters{name: "transport.TraceReport"}
 	unknownCounters    = &methodCounters{name: "transport.Unknown"}
 	socketWriteCounts  [laneCount]atomic.Uint64
 )
@@ -56,7 +57,7 @@ func findFrameCounter(header frameHeader) *frameCounter {
 		counters = found.(*methodCounters)
 	}
 	switch header.kind {
-	case kindRequest, kindOneWay:
+	case kindRequest, kindTracedRequest, kindOneWay:
 		return &counters.requests
 	case kindCancel:
 		return &cancelCounters.requests
@@ -64,6 +65,8 @@ func findFrameCounter(header frameHeader) *frameCounter {
 		return &pingCounters.requests
 	case kindPong:
 		return &pingCounters.replies
+	case kindTraceReport:
+		return &reportCounters.replies
 	default:
 		return &counters.replies
 	}
@@ -77,7 +80,7 @@ func countFrame(header frameHeader, frameBytes int) {
 
 // GetTraffic returns the current counters.
 func GetTraffic() Traffic {
-	allCounters := []*methodCounters{cancelCounters, pingCounters, unknownCounters}
+	allCounters := []*methodCounters{cancelCounters, pingCounters, reportCounters, unknownCounters}
 	for _, counters := range countersByMethodID.Range {
 		allCounters = append(allCounters, counters.(*methodCounters))
 	}

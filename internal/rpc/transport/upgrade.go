@@ -140,8 +140,8 @@ func parseUpgradeRequest(request *http.Request) (Lane, identity, error) {
 }
 
 func formatUpgradeResponse(clusterID, support string) []byte {
-	return fmt.Appendf(nil, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: %s\r\n%s: %s\r\n%s: %s\r\n\r\n",
-		protocolToken, clusterIDHeader, clusterID, supportHeader, support)
+	return fmt.Appendf(nil, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: %s\r\n%s: %s\r\n%s: %s\r\n%s: 1\r\n\r\n",
+		protocolToken, clusterIDHeader, clusterID, supportHeader, support, tracingHeader)
 }
 
 // dialAndUpgrade returns a socket that is ready for frames, and the header of the server's response.
