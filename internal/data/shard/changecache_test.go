@@ -13,6 +13,7 @@ import (
 	"github.com/palisade-docs/quire/internal/base/object"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/data/changejournal"
+	"github.com/palisade-docs/quire/internal/storage/throttle"
 )
 
 func TestResumedReaderWaitsForThePacerOncePerReadAhead(t *testing.T) {
@@ -22,17 +23,14 @@ func TestResumedReaderWaitsForThePacerOncePerReadAhead(t *testing.T) {
 			expected = append(expected, c.put(fmt.Sprint([]string{"a", "b", "c", "z"}[index%4], index), strings.Repeat("d", 8<<10)))
 		}
 		c.waitUntilConverged()
+		c.budget.JournalReads = throttle.NewLimiter(1 << 20)
 		for _, id := range []topology.NodeID{1, 2} {
 			c.startNode(id, c.stopNode(id))
 		}
 		c.waitUntilConverged()
 		startTime := time.Now()
 		for after := keyspace.InitialVersion; len(versions) < len(expected); {
-			for _, replica := range c.replicas {
-				replica.history.mutex.Lock()
-				replica.history.resumeTime = time.Now().Add(time.Hour)
-				replica.history.mutex.Unlock()
-			}
+			exhaustShare(c.budget.JournalReads, time.Second)
 			_, err := c.routers[1].ReadChanges(t.Context(), keyspace.FullRange, after, ChangeOptions{MaxBytes: 128 << 10, SizeLimit: 1})
 			if _, isExcess := errors.AsType[*PageSizeError](err); !isExcess {
 				t.Fatalf("the read after version %d returned error %v, expected a PageSizeError", after, err)
@@ -49,7 +47,7 @@ func TestResumedReaderWaitsForThePacerOncePerReadAhead(t *testing.T) {
 		if !slices.Equal(versions, expected) {
 			t.Errorf("the reads returned versions %v, expected %v", versions, expected)
 		}
-		if waitCount := time.Since(startTime) / maxHistoryDelay; waitCount == 0 || waitCount > 8 {
+		if waitCount := int(time.Since(startTime) / time.Second); waitCount == 0 || waitCount > 8 {
 			t.Errorf("reading 3.2 MiB waited for the pacer %d times, expected 1 to 8", waitCount)
 		}
 		version := c.put("a", "descriptor")

@@ -2,7 +2,6 @@ package shard
 
 import (
 	"context"
-	"runtime"
 	"slices"
 	"time"
 
@@ -68,14 +67,20 @@ func checkPageSize(page changejournal.Page, sizeLimit int) error {
 }
 
 func (r *Replica) readJournalsPaced(ctx context.Context, ranges keyspace.RangeSet, after keyspace.Version, maxBytes int) (changejournal.Page, error) {
-	if r.journal.IsInMemory(after) {
+	if r.isCurrentReader(after) {
 		return r.readJournals(ctx, ranges, after, maxBytes)
 	}
 	if page, isFound := r.readCachedChanges(ranges, after, maxBytes); isFound {
 		return page, nil
 	}
-	r.history.waitForBudget(ctx)
-	defer r.history.chargeRead(time.Now(), runtime.GOMAXPROCS(0))
+	endRead, err := r.beginPacedRead(ctx, ranges)
+	if err != nil {
+		return changejournal.Page{}, err
+	}
+	defer endRead()
+	if r.journal.IsInMemory(after) {
+		return r.readJournals(ctx, ranges, after, maxBytes)
+	}
 	// Another reader may have added the page during the wait.
 	if page, isFound := r.readCachedChanges(ranges, after, maxBytes); isFound {
 		return page, nil
@@ -89,12 +94,13 @@ func (r *Replica) readJournalsPaced(ctx context.Context, ranges keyspace.RangeSe
 	return slicePage(page, after, maxBytes), err
 }
 
-// readCachedChanges returns a cached page. If that has room and reaches the commits in memory, it continues with those.
+// readCachedChanges returns a cached page. If that has room and reaches the commits in memory, it continues with those,
+// unless they are many.
 func (r *Replica) readCachedChanges(ranges keyspace.RangeSet, after keyspace.Version, maxBytes int) (page changejournal.Page, isFound bool) {
 	if page, isFound = r.changeCache.findPage(ranges, after, maxBytes); !isFound || after < r.getJournalFloor() {
 		return changejournal.Page{}, false
 	}
-	if maxBytes -= changejournal.SumCommitBytes(page.Commits); maxBytes > 0 && r.journal.IsInMemory(page.Through) {
+	if maxBytes -= changejournal.SumCommitBytes(page.Commits); maxBytes > 0 && r.isCurrentReader(page.Through) {
 		recent, err := r.journal.Read(ranges, page.Through, maxBytes)
 		return changejournal.Page{Commits: slices.Concat(page.Commits, recent.Commits), Through: recent.Through}, err == nil
 	}

@@ -269,7 +269,6 @@ func (r *Replica) applyBlock(ctx context.Context, block changejournal.Block) err
 		return nil
 	}
 	r.observeCommits(block.Commits)
-	r.history.lastCommitTime.Store(&startTime)
 	byteCount := 0
 	for _, commit := range block.Commits {
 		byteCount += changejournal.GetCommitBytes(commit)

@@ -100,8 +100,9 @@ type Replica struct {
 	ranges     atomic.Pointer[rangeState]
 	feedRanges atomic.Pointer[feedRanges]
 	progress   progress
-	history    historyPacer
-	// changeCache answers repeated reads of the stored journal without a wait for history.
+	// journalSlots bounds the concurrent reads of old changes.
+	journalSlots *admission.Queue
+	// changeCache answers repeated reads of the stored journal without a wait for journalSlots.
 	changeCache changeCache
 	leases      map[topology.NodeID]lease
 
@@ -198,7 +199,7 @@ func newReplica(env environment.Environment, directory string, options Options) 
 	options.JournalMaxBytes = cmp.Or(options.JournalMaxBytes, changejournal.DefaultMaxBytes)
 	options.MinDeferredBytes = cmp.Or(options.MinDeferredBytes, 32<<20)
 	r := &Replica{
-		openTime: time.Now(), scanSlots: newScanSlots(),
+		openTime: time.Now(), scanSlots: newScanSlots(), journalSlots: newScanSlots(),
 		env: env, options: options, directory: directory, tasks: lifetime.NewGroup(),
 		checkpointLock: newLock(), journalLock: newLock(), trimLock: newLock(), writeLock: newLock(),
 		appendSignal: lifetime.NewSignal(), reconcileSignal: lifetime.NewSignal(), backfillSignal: lifetime.NewSignal(),

@@ -70,25 +70,3 @@ func TestWaitersEndAtTheirVersionOrTimeout(t *testing.T) {
 		}
 	})
 }
-
-func TestHistoryReadsArePacedOnlyWhileCommitsArrive(t *testing.T) {
-	const readCount, readDuration, coreCount = 20, 10 * time.Millisecond, 2
-	for hasCommits, expectedShare := range map[bool]float64{false: 1, true: historyCoreShare * coreCount} {
-		synctest.Test(t, func(t *testing.T) {
-			var pacer historyPacer
-			startTime := time.Now()
-			for range readCount {
-				readTime := time.Now()
-				if hasCommits {
-					pacer.lastCommitTime.Store(&readTime)
-				}
-				time.Sleep(readDuration)
-				pacer.chargeRead(readTime, coreCount)
-				pacer.waitForBudget(t.Context())
-			}
-			if share := float64(readCount*readDuration) / float64(time.Since(startTime)); share < 0.99*expectedShare || share > 1.01*expectedShare {
-				t.Errorf("with hasCommits=%v the reads took %.3f of the time, expected %.3f", hasCommits, share, expectedShare)
-			}
-		})
-	}
-}

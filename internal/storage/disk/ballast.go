@@ -81,7 +81,7 @@ func (g *Guard) resizeBallast(byteCount int64) error {
 	// vfs preallocates only on Linux, where that leaves the size unchanged, and it cannot truncate.
 	isLinuxFile := runtime.GOOS == "linux" && file.Fd() != vfs.InvalidFd
 	if byteCount >= currentBytes {
-		err = file.Preallocate(0, byteCount)
+		err = RetryInterrupted(func() error { return file.Preallocate(0, byteCount) })
 	}
 	switch err = errors.Join(err, file.Close()); {
 	case err != nil:

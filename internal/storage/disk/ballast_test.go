@@ -2,6 +2,7 @@ package disk
 
 import (
 	"log/slog"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -42,4 +43,33 @@ func TestBallastCountsAsFreeWhileItIsRecreated(t *testing.T) {
 		}
 		time.Sleep(time.Second)
 	})
+}
+
+// interruptingFS fails the first two preallocations of each file with EINTR.
+type interruptingFS struct{ vfs.FS }
+
+func (fs interruptingFS) OpenReadWrite(name string, category vfs.DiskWriteCategory, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := fs.FS.OpenReadWrite(name, category, options...)
+	return &interruptedFile{zeroFillingFile: zeroFillingFile{file}}, err
+}
+
+type interruptedFile struct {
+	zeroFillingFile
+	callCount int
+}
+
+func (f *interruptedFile) Preallocate(offset, length int64) error {
+	if f.callCount++; f.callCount <= 2 {
+		return syscall.EINTR
+	}
+	return f.zeroFillingFile.Preallocate(offset, length)
+}
+
+func TestInterruptedAllocationOfTheBallastIsRepeated(t *testing.T) {
+	guard := NewGuard(Config{FS: interruptingFS{vfs.NewMem()}, Directory: "/", Logger: slog.New(slog.DiscardHandler)})
+	guard.Stop()
+	guard.adjustBallast(vfs.DiskUsage{TotalBytes: 1 << 40, AvailBytes: 1 << 30})
+	if byteCount := guard.measureBallast(); byteCount != minBallastBytes {
+		t.Errorf("the ballast has %d bytes, expected %d", byteCount, minBallastBytes)
+	}
 }

@@ -28,7 +28,7 @@ var (
 	// A sync is a small part of a commit, so repair may add an absolute delay to it.
 	repairPolicy      = policy{minRate: minRate, maxRate: 1 << 30, toleratedRatio: 0.5, toleratedDelay: time.Millisecond, growthRatio: 0.25}
 	maintenancePolicy = policy{minRate: minRate, maxRate: 256 << 20, toleratedRatio: 0.25, toleratedDelay: 100 * time.Microsecond}
-	journalReadPolicy = policy{minRate: minRate, maxRate: allProcessorsRate / 2, toleratedRatio: 0.25, toleratedDelay: 100 * time.Microsecond}
+	journalReadPolicy = policy{minRate: minRate, maxRate: allProcessorsRate / 2, toleratedRatio: 0.25, toleratedDelay: time.Millisecond, growthRatio: 0.25}
 	scrubPolicy       = policy{minRate: minRate, maxRate: minRate}
 )
 
