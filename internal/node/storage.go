@@ -9,15 +9,13 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/palisade-docs/quire/internal/base/heapsize"
 	"github.com/palisade-docs/quire/internal/cluster/environment"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/data/blob"
 	"github.com/palisade-docs/quire/internal/data/changejournal"
 	"github.com/palisade-docs/quire/internal/data/shard"
 )
-
-// journalsPerDisk bounds the change journal on a small disk.
-const journalsPerDisk = 8
 
 // recoverStorage recovers the blob holder and the shard replica concurrently. Unless it fails, the
 // caller starts the replica and closes both.
@@ -61,7 +59,7 @@ func (n *Node) recoverStorage(env environment.Environment) (holder *blob.Holder,
 
 func (n *Node) getShardOptions() shard.Options {
 	return shard.Options{
-		JournalMaxBytes: min(changejournal.DefaultMaxBytes, int64(n.disk.GetUsage().TotalBytes/journalsPerDisk)), HistoryID: n.getHistoryID(),
+		JournalMaxBytes: changejournal.ComputeMaxBytes(n.disk.GetUsage().TotalBytes, heapsize.GetMemoryLimit()), HistoryID: n.getHistoryID(),
 		BundleLogDirectory: blob.GetBundleLogDirectory(n.config.FS, n.getPath(blobDirectory)), EarlierHistories: n.listEarlierHistories(),
 	}
 }

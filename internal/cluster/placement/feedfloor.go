@@ -12,7 +12,7 @@ import (
 )
 
 // maxLagVersions is how many commits the log and the bundles are kept for a replica that is not
-// needed for durability. A replica further behind copies its ranges from a peer.
+// needed for durability. A replica further behind gets its commits or its ranges from its peers.
 const maxLagVersions = 1_000_000
 
 // ComputeFeedFloor returns the version through which the voters may drop commits, and the blob
@@ -50,7 +50,7 @@ func ComputeFeedFloor(input Input) keyspace.Version {
 
 		for _, id := range slices.Concat(shard.Replicas, shard.Joining) {
 			nodeHealth, isMember := health[id]
-			// A replica below the floor has to copy its ranges anyway.
+			// A replica below the floor catches up from its peers.
 			durable := nodeHealth.Report.GetDurableVersion()
 			isAwaited := isMember && !p.isAbandoned(p.getMember(id)) && (!isAuditPending || !p.getMember(id).isFailed)
 			if isAwaited && (nodeHealth.Report == nil || durable >= watermarks.FeedFloor) {

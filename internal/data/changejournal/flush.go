@@ -74,7 +74,7 @@ func (j *Journal) writePending(postponableBytes int) error {
 
 // writeBlock states the ranges of block only if they have changed, or it is the first of its segment.
 func (j *Journal) writeBlock(block Block) (wal.Position, error) {
-	if err := validateBlock(block); err != nil {
+	if err := ValidateBlock(block); err != nil {
 		return wal.Position{}, err
 	}
 	batches := block.references.batches

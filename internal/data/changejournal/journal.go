@@ -26,6 +26,17 @@ import (
 const DefaultMaxBytes = 4 << 30
 
 const (
+	journalsPerDisk = 8
+	// diskBytesPerMemoryByte bounds the filters of the stored blocks, which stay in memory and have 2 to 3% of their size.
+	diskBytesPerMemoryByte = 4
+)
+
+// ComputeMaxBytes returns Config.MaxBytes for a node with a disk of diskBytes, which is 0 if unknown, and memoryBytes of memory.
+func ComputeMaxBytes(diskBytes uint64, memoryBytes int64) int64 {
+	return min(int64(diskBytes/journalsPerDisk), max(DefaultMaxBytes, diskBytesPerMemoryByte*memoryBytes))
+}
+
+const (
 	defaultMemoryBytes = 64 << 20
 	maxSegmentBytes    = 64 << 20
 	// blockBytes is the size, by GetCommitBytes, at which a block is closed.
@@ -297,7 +308,7 @@ func (j *Journal) Append(block Block) error {
 	if block.After != j.through {
 		return fmt.Errorf("journal block starts after version %d, expected %d", block.After, j.through)
 	}
-	if err := validateBlock(block); err != nil {
+	if err := ValidateBlock(block); err != nil {
 		return err
 	}
 	if len(j.pending) == 0 || !block.Ranges.IsEqual(j.pending[len(j.pending)-1].Ranges) {

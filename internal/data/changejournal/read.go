@@ -27,8 +27,19 @@ type Page struct {
 // It returns JournalTruncated if the journal has ranges only from a later version, and
 // Unavailable if it does not follow all of ranges.
 func (j *Journal) Read(ranges keyspace.RangeSet, after keyspace.Version, maxBytes int) (Page, error) {
+	return j.readPage(ranges, ranges, after, maxBytes)
+}
+
+// ReadRetentions is Read for keyspace.RetentionRange, whose commits a replica appends whatever ranges it follows.
+// They begin after GetStart(nil).
+func (j *Journal) ReadRetentions(after keyspace.Version, maxBytes int) (Page, error) {
+	return j.readPage(keyspace.RangeSet{keyspace.RetentionRange}, nil, after, maxBytes)
+}
+
+// readPage is Read, and requires the coverage only of the ranges covered.
+func (j *Journal) readPage(ranges, covered keyspace.RangeSet, after keyspace.Version, maxBytes int) (Page, error) {
 	j.mutex.Lock()
-	err := j.checkCoverage(ranges, after)
+	err := j.checkCoverage(covered, after)
 	stored, through := j.stored[j.findStoredAfter(after):], j.through
 	recent, recentAfter := j.recent, j.recentAfter
 	j.mutex.Unlock()
@@ -56,7 +67,7 @@ func (j *Journal) Read(ranges keyspace.RangeSet, after keyspace.Version, maxByte
 		default:
 			readCount++
 			if commits, err = j.readBlock(&loader, block, ranges); err != nil {
-				return Page{}, j.handleReadError(err, block, ranges, after)
+				return Page{}, j.handleReadError(err, block, covered, after)
 			}
 		}
 		if !builder.addCommits(commits, block.through) {

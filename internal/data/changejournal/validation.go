@@ -8,8 +8,8 @@ import (
 	"github.com/palisade-docs/quire/internal/storage/wal"
 )
 
-// validateBlock returns an error unless the bounds of block are ordered versions that enclose its ascending commits.
-func validateBlock(block Block) error {
+// ValidateBlock returns an error unless the bounds of block are ordered versions that enclose its ascending commits.
+func ValidateBlock(block Block) error {
 	if block.After < keyspace.InitialVersion || block.Through < block.After {
 		return fmt.Errorf("journal block has After %d and Through %d, expected %d <= After <= Through", block.After, block.Through, keyspace.InitialVersion)
 	}
@@ -23,9 +23,9 @@ func validateBlock(block Block) error {
 	return nil
 }
 
-// validateStoredBlock is validateBlock for a block that was read. It reports a violation as damage.
+// validateStoredBlock is ValidateBlock for a block that was read. It reports a violation as damage.
 func validateStoredBlock(block Block) error {
-	if err := validateBlock(block); err != nil {
+	if err := ValidateBlock(block); err != nil {
 		return fmt.Errorf("%w: %w", wal.ErrCorrupt, err)
 	}
 	return nil

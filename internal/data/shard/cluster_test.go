@@ -15,6 +15,7 @@ import (
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/lifetime"
 	"github.com/palisade-docs/quire/internal/base/object"
+	"github.com/palisade-docs/quire/internal/base/release"
 	"github.com/palisade-docs/quire/internal/base/stripe"
 	"github.com/palisade-docs/quire/internal/cluster/environment/environmenttest"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
@@ -126,6 +127,8 @@ type testCluster struct {
 	options  Options
 	replicas map[topology.NodeID]*Replica
 	routers  map[topology.NodeID]*Router
+	// clusterVersion is that of the next map.
+	clusterVersion release.ClusterVersion
 }
 
 // runCluster runs test in a synctest bubble with nodes 1 to nodeCount.
@@ -149,9 +152,18 @@ func runCluster(t *testing.T, nodeCount int, shards []shardSpec, test func(t *te
 	})
 }
 
+// runLatestCluster is runCluster at the latest cluster version instead of the base version.
+func runLatestCluster(t *testing.T, nodeCount int, shards []shardSpec, test func(t *testing.T, c *testCluster)) {
+	runCluster(t, nodeCount, shards, func(t *testing.T, c *testCluster) {
+		c.clusterVersion = release.GetSupport().Max
+		c.setShards(shards...)
+		test(t, c)
+	})
+}
+
 func (c *testCluster) newMap(shards []shardSpec) *topologypb.ClusterMap {
 	c.epoch++
-	clusterMap := &topologypb.ClusterMap{ClusterId: "test", Epoch: c.epoch}
+	clusterMap := &topologypb.ClusterMap{ClusterId: "test", Epoch: c.epoch, ClusterVersion: uint32(c.clusterVersion)}
 	for id := range uint64(c.nodeCount) {
 		clusterMap.Nodes = append(clusterMap.Nodes, &topologypb.Node{Id: id + 1, IsStorage: true})
 	}
@@ -183,7 +195,9 @@ func (c *testCluster) updateWatermarks(change func(*topologypb.Watermarks)) {
 
 func (c *testCluster) truncateFeed(floor keyspace.Version) {
 	c.log.update(func() { c.log.floor = floor })
-	c.updateWatermarks(func(watermarks *topologypb.Watermarks) { watermarks.FeedFloor = floor })
+	c.updateWatermarks(func(watermarks *topologypb.Watermarks) {
+		watermarks.FeedFloor, watermarks.Version = floor, max(watermarks.Version, floor)
+	})
 }
 
 func (c *testCluster) openReplica(id topology.NodeID) {

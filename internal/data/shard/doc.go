@@ -3,7 +3,7 @@
 // A node has one Replica for all ranges that the cluster map assigns to it, with one applied
 // version, one store and one change journal. It knows shards only as the peers of its
 // ranges. The replica follows the feed, appends each commit to the journal and applies it to the
-// store. A Router sends each read to a replica that holds its keys.
+// store. Below the feed floor it reads the commits from the journals of its peers. A Router sends each read to a replica that holds its keys.
 //
 // A range is tracked while the replica applies its commits, and held once its earlier history is
 // there too. A range that is tracked and not held is being imported from a peer. Once it is

@@ -41,13 +41,23 @@ var errPollSuperseded = errors.New("poll was superseded")
 // sourceError is a failure of the feed or the bundle source. The replica polls again.
 type sourceError struct{ error }
 
+// truncationError is the JournalTruncated error of the feed.
+type truncationError struct{ error }
+
 // followFeed applies commits until ctx ends or a local write fails.
 func (r *Replica) followFeed(ctx context.Context) error {
 	defer r.turnObserver.Wait()
 	var stalledDuration time.Duration
+	replayer := &peerReplayer{reconciler: reconciler{Replica: r, needsJournalStarts: true}, failureCounts: map[topology.NodeID]int{}}
 	for retryDelay := minRetryDelay; ctx.Err() == nil; {
 		startTime := time.Now()
 		err := r.pollAndApply(ctx)
+		if truncation, isTruncated := errors.AsType[truncationError](err); isTruncated {
+			applied := r.progress.getApplied()
+			if err = replayer.catchUp(ctx, truncation); r.progress.getApplied() > applied {
+				startTime, retryDelay, stalledDuration = time.Now(), minRetryDelay, 0
+			}
+		}
 		failure, isSourceError := errors.AsType[sourceError](err)
 		switch {
 		case errors.Is(err, errPollSuperseded):
@@ -118,11 +128,7 @@ func (r *Replica) pollFeed(ctx context.Context) (changejournal.Block, feed.Page,
 	case pollContext.Err() != nil:
 		return block, page, errPollSuperseded
 	case errcode.Has(err, errcode.JournalTruncated):
-		// The first value is kept, so that the peers can reach it even if it is the newest version.
-		if r.feedFloor.Load() <= block.After {
-			r.feedFloor.Store(errcode.From(err).OldestVersion)
-		}
-		r.reconcileSignal.Send()
+		return block, page, truncationError{err}
 	}
 	return block, page, sourceError{err}
 }

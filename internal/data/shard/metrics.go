@@ -8,6 +8,7 @@ import (
 type metrics struct {
 	bundleSeconds, applySeconds, waitSeconds, syncSeconds prometheus.Histogram
 	appliedCommits, importedBytes                         prometheus.Counter
+	replayedBytes                                         prometheus.Counter
 	historyMemoryBytes, historyDiskBytes                  prometheus.Gauge
 }
 
@@ -34,6 +35,7 @@ func newMetrics(registerer prometheus.Registerer, replica *Replica) metrics {
 		syncSeconds:    newHistogram("journal_sync_seconds", "Time of one periodic write and sync of the change journal."),
 		appliedCommits: newCounter("applied_commits_total", "Commits that wrote into the replica's ranges."),
 		importedBytes:  newCounter("imported_bytes_total", "Bytes of ranges copied from other replicas."),
+		replayedBytes:  newCounter("replayed_bytes_total", "Bytes of missed commits read from the journals of other replicas."),
 
 		historyMemoryBytes: factory.NewGauge(prometheus.GaugeOpts{Name: "quire_shard_history_memory_bytes", Help: "Memory of unwritten retained history, and of the indexes of its files."}),
 		historyDiskBytes:   factory.NewGauge(prometheus.GaugeOpts{Name: "quire_shard_history_disk_bytes", Help: "Size of the files of retained history, without chunks."}),

@@ -77,7 +77,7 @@ func (c *reconciler) sendProbes(ctx context.Context, probes []*probe, leaseOwner
 		calls.Go(func() {
 			p.ProbeResponse, p.err = probeMethod.Call(ctx, c.env.Peers.GetPeer(p.peerID), &shardpb.ProbeRequest{
 				Ranges: topology.EncodeRangeSet(p.asked), LeaseOwner: leaseOwner, NeedsRetentions: leaseOwner != 0 && len(c.ranges.Load().tracked) == 0,
-				AcceptsPagedRetentions: true,
+				AcceptsPagedRetentions: true, NeedsJournalStarts: c.needsJournalStarts,
 			})
 			if p.held = topology.DecodeRangeSet(p.GetHeldRanges()); p.err == nil && len(p.held) > 0 {
 				p.journalGaps, p.err = versionmap.Decode(p.JournalGaps)
@@ -125,6 +125,10 @@ func (r *Replica) handleProbe(ctx context.Context, request *shardpb.ProbeRequest
 		response.AssignedRanges = topology.EncodeRangeSet(held.Intersect(r.env.View.GetState().Map.GetAssignedRanges(r.env.NodeID)))
 		response.Floor = r.ranges.Load().floors.GetMaxOfSet(held)
 		response.JournalGaps = r.getJournalGaps(held).Append(nil)
+		if request.NeedsJournalStarts && r.checkJournalSource() == nil {
+			response.JournalStarts = r.getRetainedStarts().Restrict(held).Append(nil)
+			response.RetentionsStart = r.journal.GetStart(nil)
+		}
 		if response.HasPagedRetentions = request.AcceptsPagedRetentions; request.NeedsRetentions && !response.HasPagedRetentions {
 			response.Retentions = r.retentions.Encode()
 		}

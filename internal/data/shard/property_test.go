@@ -33,6 +33,18 @@ func TestReadsMatchModelUnderFaults(t *testing.T) {
 	}
 }
 
+// At the latest cluster version, replicas below the feed floor replay the journals of their peers.
+func TestReadsMatchModelUnderFaultsAtTheLatestClusterVersion(t *testing.T) {
+	for seed := range uint64(faultSeedCount) {
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+			t.Parallel()
+			runLatestCluster(t, faultNodeCount, []shardSpec{newShard("", 1, 2, 3)}, func(t *testing.T, c *testCluster) {
+				checkReadsUnderFaults(t, c, faultSeedCount+seed)
+			})
+		})
+	}
+}
+
 func checkReadsUnderFaults(t *testing.T, c *testCluster, seed uint64, extraActions ...func()) {
 	c.generator = storetest.NewGenerator(seed)
 	c.log.bundleDelay.Store(int64(seed%3) * int64(10*time.Millisecond))

@@ -24,10 +24,19 @@ const (
 
 // waitForVersion returns Unavailable unless the replica is complete through version in time.
 func (r *Replica) waitForVersion(ctx context.Context, version keyspace.Version) error {
-	if r.reachVersion(ctx, version, versionTimeout) {
+	timeout := versionTimeout
+	if r.isBelowFeedFloor() {
+		timeout = 0
+	}
+	if r.reachVersion(ctx, version, timeout) {
 		return nil
 	}
 	return errcode.New(errcode.Unavailable, "node %d has applied version %d and did not reach %d", r.env.NodeID, r.progress.getApplied(), version)
+}
+
+// isBelowFeedFloor reports whether a write quorum of each shard is ahead of the replica, so that no read should wait for it.
+func (r *Replica) isBelowFeedFloor() bool {
+	return r.progress.getApplied() < r.env.View.GetState().Watermarks.FeedFloor
 }
 
 // reachVersion reports whether the replica is complete through version within timeout.

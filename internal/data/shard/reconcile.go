@@ -37,6 +37,8 @@ type reconciler struct {
 	damageTime time.Time
 	// lastProbeError is nil, or the last failure of a probe since the replica has converged.
 	lastProbeError error
+	// needsJournalStarts is that field of each shardpb.ProbeRequest.
+	needsJournalStarts bool
 }
 
 func (r *Replica) runReconciliation(ctx context.Context) error {
@@ -100,12 +102,12 @@ func (c *reconciler) reconcile(ctx context.Context) (isConverged bool, err error
 	if c.isRepairExpected() {
 		return false, nil
 	}
-	if c.needsReseeding() {
-		if isCleared, err := c.clearForReseeding(ctx); err != nil {
-			return false, err
-		} else if !isCleared {
-			return false, c.repairRanges(ctx)
-		}
+	if !c.needsReseeding() {
+		c.reseedVersion = 0
+	} else if isCleared, err := c.clearForReseeding(ctx); err != nil {
+		return false, err
+	} else if !isCleared {
+		return false, c.repairRanges(ctx)
 	}
 	for _, step := range []func(context.Context) error{c.holdEmptyRanges, c.releaseSurplusRanges, c.acquireMissingRanges} {
 		if err := step(ctx); err != nil {
@@ -187,8 +189,8 @@ func (c *reconciler) findQuorumCopies(ctx context.Context, ranges keyspace.Range
 }
 
 // getRetainedStarts maps each key to the version after which the replica can supply its journal entries.
-func (c *reconciler) getRetainedStarts() versionmap.Map {
-	return c.getJournalStarts(allKeys).Raise(versionmap.New(c.getJournalFloor()))
+func (r *Replica) getRetainedStarts() versionmap.Map {
+	return r.getJournalStarts(allKeys).Raise(versionmap.New(r.getJournalFloor()))
 }
 
 // findFillableGaps returns the keys whose gap at a peer ends above their start here, and at or below maxEnd.
@@ -246,7 +248,8 @@ func (c *reconciler) clearForReseeding(ctx context.Context) (isCleared bool, err
 	copies := c.findCopies(ctx, held, true, c.selectReplacingRanges)
 	// The ranges of a replica at the initial version are empty, so it has nothing to keep, except a journal that it has not replayed.
 	isEmpty := c.progress.getApplied() == keyspace.InitialVersion && len(copies) > 0 && !c.skipsReplay
-	if len(held.Subtract(copies)) > 0 && !isEmpty {
+	// A catch-up may have begun during the probes.
+	if len(held.Subtract(copies)) > 0 && !isEmpty || !c.needsReseeding() {
 		return false, nil
 	}
 	c.env.Logger.Info("shard replica copies its ranges from other replicas", "applied_version", c.progress.getApplied(), "feed_floor", minVersion)

@@ -128,9 +128,10 @@ type Replica struct {
 	// spentCreditBytes belongs to takeRepairCredit.
 	spentCreditBytes atomic.Int64
 
-	// feedFloor is above the applied version while the feed has dropped commits that the replica needs.
+	// feedFloor is above the applied version while the feed has dropped commits that the replica needs, and it
+	// does not get them from the journals of its peers.
 	feedFloor atomic.Uint64
-	// isStalled is set while the feed or the bundle source fails.
+	// isStalled is set while the feed or the bundle source fails, also during a catch-up from the journals of peers.
 	isStalled atomic.Bool
 	// isStuck is set once isStalled has lasted for stallWarningDelay.
 	isStuck atomic.Bool

@@ -83,7 +83,8 @@ func (r *Router) isLocalReady(ctx context.Context, version keyspace.Version) boo
 }
 
 func (r *Router) isLocalLagging() bool {
-	return r.local == nil || r.local.isStalled.Load() || r.local.isDamaged.Load() || r.local.progress.getApplied() < r.missedVersion.Load()
+	return r.local == nil || r.local.isStalled.Load() || r.local.isDamaged.Load() || r.local.isBelowFeedFloor() ||
+		r.local.progress.getApplied() < r.missedVersion.Load()
 }
 
 // rotateNodes returns a copy of ids that starts at the index selected by offset.

@@ -241,11 +241,16 @@ func mergeSources(sources []*changeSource) (Changes, error) {
 	for index, source := range sources {
 		lists[index], _ = changejournal.SplitCommits(source.page.Commits, changes.Through)
 	}
+	changes.Commits = mergeCommitLists(lists)
+	return changes, nil
+}
+
+// mergeCommitLists is mergeCommits for one or more lists.
+func mergeCommitLists(lists [][]object.Commit) []object.Commit {
 	for len(lists) > 1 {
 		lists = append(lists[2:], mergeCommits(lists[0], lists[1]))
 	}
-	changes.Commits = lists[0]
-	return changes, nil
+	return lists[0]
 }
 
 // mergeCommits merges two ascending lists of commits that have no key in common.

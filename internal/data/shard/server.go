@@ -37,6 +37,7 @@ func (r *Replica) registerHandlers() {
 	usageMethod.Handle(r.env.Server, r.handleSumUsage)
 	probeMethod.Handle(r.env.Server, r.handleProbe)
 	changesMethod.Handle(r.env.Server, r.handleReadChanges)
+	readJournalMethod.Handle(r.env.Server, r.handleReadJournal)
 	exportMethod.Handle(r.env.Server, r.handleExport)
 	readRetentionsMethod.Handle(r.env.Server, r.handleReadRetentions)
 	queryHistoryMethod.Handle(r.env.Server, r.retained.handleQuery)

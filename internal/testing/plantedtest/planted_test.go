@@ -59,6 +59,26 @@ var defects = []defect{
 		"data/shard", "TestDamagedReplicaIsNotClearedForAnOldImage", `does not hold range`,
 	},
 	{
+		"replay_without_retentions",
+		"data/shard/peerreplay.go", "return append(streams, retentionStream), nil", "return streams, nil",
+		"data/shard", "TestReplicaBelowTheFeedFloorReplaysTheJournalsOfItsPeers", `the retentions are`,
+	},
+	{
+		"replay_past_the_slowest_stream",
+		"data/shard/peerreplay.go", "min(block.Through, stream.page.Through), estimate", "min(target, stream.page.Through), estimate",
+		"data/shard", "TestReplicaBelowTheFeedFloorReplaysTheJournalsOfItsPeers", `node 1 lists|journal block has`,
+	},
+	{
+		"replay_across_a_version_gap",
+		"data/shard/peerreplay.go", "max(state.Watermarks.LastGapEnd, state.Watermarks.JournalFloor)", "state.Watermarks.JournalFloor",
+		"data/shard", "TestReplicaIsReseededWhereNoReplayIsAllowed/version_gap", `expectsReseeding is true`,
+	},
+	{
+		"replay_the_journal_of_a_lacking_replica",
+		"data/shard/journalsource.go", "len(r.GetDifferenceRecord().LackingRanges) > 0 || ", "",
+		"data/shard", "TestReplicaWithLackingRangesSuppliesNoJournal", `the lacking replica answered`,
+	},
+	{
 		"delete_group_without_handoff",
 		"data/blob/reconcile.go", "if err := h.handOffGroup(ctx, group, state); err != nil {", "if err := ctx.Err(); err != nil {",
 		"testing/healtest", "TestRepairFromOldImageKeepsTheOnlyCopy", `no successful read`,

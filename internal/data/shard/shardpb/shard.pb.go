@@ -584,6 +584,7 @@ type ProbeRequest struct {
 	NeedsRetentions bool   `protobuf:"varint,3,opt,name=needs_retentions,json=needsRetentions,proto3" json:"needs_retentions,omitempty"`
 	// The caller can send a RetentionsRequest instead. Release 0.5.0 ignores this, and answers with the whole table.
 	AcceptsPagedRetentions bool `protobuf:"varint,4,opt,name=accepts_paged_retentions,json=acceptsPagedRetentions,proto3" json:"accepts_paged_retentions,omitempty"`
+	NeedsJournalStarts     bool `protobuf:"varint,5,opt,name=needs_journal_starts,json=needsJournalStarts,proto3" json:"needs_journal_starts,omitempty"`
 	unknownFields          protoimpl.UnknownFields
 	sizeCache              protoimpl.SizeCache
 }
@@ -646,6 +647,13 @@ func (x *ProbeRequest) GetAcceptsPagedRetentions() bool {
 	return false
 }
 
+func (x *ProbeRequest) GetNeedsJournalStarts() bool {
+	if x != nil {
+		return x.NeedsJournalStarts
+	}
+	return false
+}
+
 type ProbeResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The parts of the ranges that are held and durable.
@@ -666,8 +674,13 @@ type ProbeResponse struct {
 	Retentions *retentionpb.Table `protobuf:"bytes,9,opt,name=retentions,proto3" json:"retentions,omitempty"`
 	// retentions is unset, because the request accepts pages.
 	HasPagedRetentions bool `protobuf:"varint,10,opt,name=has_paged_retentions,json=hasPagedRetentions,proto3" json:"has_paged_retentions,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// With needs_journal_starts: an encoded version map. A JournalRequest can read each key of held_ranges after its version.
+	// It is empty if the replica supplies no journal.
+	JournalStarts []byte `protobuf:"bytes,11,opt,name=journal_starts,json=journalStarts,proto3" json:"journal_starts,omitempty"`
+	// With journal_starts: the version after which a JournalRequest can read the retentions.
+	RetentionsStart uint64 `protobuf:"varint,12,opt,name=retentions_start,json=retentionsStart,proto3" json:"retentions_start,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *ProbeResponse) Reset() {
@@ -770,6 +783,161 @@ func (x *ProbeResponse) GetHasPagedRetentions() bool {
 	return false
 }
 
+func (x *ProbeResponse) GetJournalStarts() []byte {
+	if x != nil {
+		return x.JournalStarts
+	}
+	return nil
+}
+
+func (x *ProbeResponse) GetRetentionsStart() uint64 {
+	if x != nil {
+		return x.RetentionsStart
+	}
+	return 0
+}
+
+// JournalRequest reads the commits that a replica below the feed floor has missed. It requires cluster version 7.
+type JournalRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Without ranges, the request reads the commits of keyspace.RetentionRange.
+	Ranges   []*topologypb.KeyRange `protobuf:"bytes,1,rep,name=ranges,proto3" json:"ranges,omitempty"`
+	After    uint64                 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
+	MaxBytes uint64                 `protobuf:"varint,3,opt,name=max_bytes,json=maxBytes,proto3" json:"max_bytes,omitempty"`
+	// The page ends before a commit that exceeds max_bytes by itself.
+	IsPrefetch      bool `protobuf:"varint,4,opt,name=is_prefetch,json=isPrefetch,proto3" json:"is_prefetch,omitempty"`
+	NeedsStateBytes bool `protobuf:"varint,5,opt,name=needs_state_bytes,json=needsStateBytes,proto3" json:"needs_state_bytes,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *JournalRequest) Reset() {
+	*x = JournalRequest{}
+	mi := &file_internal_data_shard_shardpb_shard_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *JournalRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*JournalRequest) ProtoMessage() {}
+
+func (x *JournalRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_data_shard_shardpb_shard_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use JournalRequest.ProtoReflect.Descriptor instead.
+func (*JournalRequest) Descriptor() ([]byte, []int) {
+	return file_internal_data_shard_shardpb_shard_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *JournalRequest) GetRanges() []*topologypb.KeyRange {
+	if x != nil {
+		return x.Ranges
+	}
+	return nil
+}
+
+func (x *JournalRequest) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *JournalRequest) GetMaxBytes() uint64 {
+	if x != nil {
+		return x.MaxBytes
+	}
+	return 0
+}
+
+func (x *JournalRequest) GetIsPrefetch() bool {
+	if x != nil {
+		return x.IsPrefetch
+	}
+	return false
+}
+
+func (x *JournalRequest) GetNeedsStateBytes() bool {
+	if x != nil {
+		return x.NeedsStateBytes
+	}
+	return false
+}
+
+type JournalResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Packed commits.
+	Commits []byte `protobuf:"bytes,1,opt,name=commits,proto3" json:"commits,omitempty"`
+	Through uint64 `protobuf:"varint,2,opt,name=through,proto3" json:"through,omitempty"`
+	// With needs_state_bytes: the approximate size of the current keys and the rows of the ranges.
+	StateBytes    uint64 `protobuf:"varint,3,opt,name=state_bytes,json=stateBytes,proto3" json:"state_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *JournalResponse) Reset() {
+	*x = JournalResponse{}
+	mi := &file_internal_data_shard_shardpb_shard_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *JournalResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*JournalResponse) ProtoMessage() {}
+
+func (x *JournalResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_data_shard_shardpb_shard_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use JournalResponse.ProtoReflect.Descriptor instead.
+func (*JournalResponse) Descriptor() ([]byte, []int) {
+	return file_internal_data_shard_shardpb_shard_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *JournalResponse) GetCommits() []byte {
+	if x != nil {
+		return x.Commits
+	}
+	return nil
+}
+
+func (x *JournalResponse) GetThrough() uint64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
+}
+
+func (x *JournalResponse) GetStateBytes() uint64 {
+	if x != nil {
+		return x.StateBytes
+	}
+	return 0
+}
+
 // RetentionsRequest reads an encoded retention table in pages. It renews the lease of its owner.
 type RetentionsRequest struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -783,7 +951,7 @@ type RetentionsRequest struct {
 
 func (x *RetentionsRequest) Reset() {
 	*x = RetentionsRequest{}
-	mi := &file_internal_data_shard_shardpb_shard_proto_msgTypes[9]
+	mi := &file_internal_data_shard_shardpb_shard_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -795,7 +963,7 @@ func (x *RetentionsRequest) String() string {
 func (*RetentionsRequest) ProtoMessage() {}
 
 func (x *RetentionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_shard_shardpb_shard_proto_msgTypes[9]
+	mi := &file_internal_data_shard_shardpb_shard_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -808,7 +976,7 @@ func (x *RetentionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetentionsRequest.ProtoReflect.Descriptor instead.
 func (*RetentionsRequest) Descriptor() ([]byte, []int) {
-	return file_internal_data_shard_shardpb_shard_proto_rawDescGZIP(), []int{9}
+	return file_internal_data_shard_shardpb_shard_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RetentionsRequest) GetLeaseOwner() uint64 {
@@ -845,7 +1013,7 @@ type RetentionsResponse struct {
 
 func (x *RetentionsResponse) Reset() {
 	*x = RetentionsResponse{}
-	mi := &file_internal_data_shard_shardpb_shard_proto_msgTypes[10]
+	mi := &file_internal_data_shard_shardpb_shard_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -857,7 +1025,7 @@ func (x *RetentionsResponse) String() string {
 func (*RetentionsResponse) ProtoMessage() {}
 
 func (x *RetentionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_shard_shardpb_shard_proto_msgTypes[10]
+	mi := &file_internal_data_shard_shardpb_shard_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -870,7 +1038,7 @@ func (x *RetentionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetentionsResponse.ProtoReflect.Descriptor instead.
 func (*RetentionsResponse) Descriptor() ([]byte, []int) {
-	return file_internal_data_shard_shardpb_shard_proto_rawDescGZIP(), []int{10}
+	return file_internal_data_shard_shardpb_shard_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RetentionsResponse) GetVersion() uint64 {
@@ -910,7 +1078,7 @@ type ExportRequest struct {
 
 func (x *ExportRequest) Reset() {
 	*x = ExportRequest{}
-	mi := &file_internal_data_shard_shardpb_shard_proto_msgTypes[11]
+	mi := &file_internal_data_shard_shardpb_shard_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -922,7 +1090,7 @@ func (x *ExportRequest) String() string {
 func (*ExportRequest) ProtoMessage() {}
 
 func (x *ExportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_shard_shardpb_shard_proto_msgTypes[11]
+	mi := &file_internal_data_shard_shardpb_shard_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -935,7 +1103,7 @@ func (x *ExportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportRequest.ProtoReflect.Descriptor instead.
 func (*ExportRequest) Descriptor() ([]byte, []int) {
-	return file_internal_data_shard_shardpb_shard_proto_rawDescGZIP(), []int{11}
+	return file_internal_data_shard_shardpb_shard_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ExportRequest) GetRange() *topologypb.KeyRange {
@@ -998,7 +1166,7 @@ type ExportResponse struct {
 
 func (x *ExportResponse) Reset() {
 	*x = ExportResponse{}
-	mi := &file_internal_data_shard_shardpb_shard_proto_msgTypes[12]
+	mi := &file_internal_data_shard_shardpb_shard_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1010,7 +1178,7 @@ func (x *ExportResponse) String() string {
 func (*ExportResponse) ProtoMessage() {}
 
 func (x *ExportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_shard_shardpb_shard_proto_msgTypes[12]
+	mi := &file_internal_data_shard_shardpb_shard_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1023,7 +1191,7 @@ func (x *ExportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportResponse.ProtoReflect.Descriptor instead.
 func (*ExportResponse) Descriptor() ([]byte, []int) {
-	return file_internal_data_shard_shardpb_shard_proto_rawDescGZIP(), []int{12}
+	return file_internal_data_shard_shardpb_shard_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ExportResponse) GetEntries() []byte {
@@ -1081,7 +1249,7 @@ type UsageRequest struct {
 
 func (x *UsageRequest) Reset() {
 	*x = UsageRequest{}
-	mi := &file_internal_data_shard_shardpb_shard_proto_msgTypes[13]
+	mi := &file_internal_data_shard_shardpb_shard_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1093,7 +1261,7 @@ func (x *UsageRequest) String() string {
 func (*UsageRequest) ProtoMessage() {}
 
 func (x *UsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_shard_shardpb_shard_proto_msgTypes[13]
+	mi := &file_internal_data_shard_shardpb_shard_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1106,7 +1274,7 @@ func (x *UsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageRequest.ProtoReflect.Descriptor instead.
 func (*UsageRequest) Descriptor() ([]byte, []int) {
-	return file_internal_data_shard_shardpb_shard_proto_rawDescGZIP(), []int{13}
+	return file_internal_data_shard_shardpb_shard_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *UsageRequest) GetVersion() uint64 {
@@ -1149,7 +1317,7 @@ type UsageResponse struct {
 
 func (x *UsageResponse) Reset() {
 	*x = UsageResponse{}
-	mi := &file_internal_data_shard_shardpb_shard_proto_msgTypes[14]
+	mi := &file_internal_data_shard_shardpb_shard_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1161,7 +1329,7 @@ func (x *UsageResponse) String() string {
 func (*UsageResponse) ProtoMessage() {}
 
 func (x *UsageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_shard_shardpb_shard_proto_msgTypes[14]
+	mi := &file_internal_data_shard_shardpb_shard_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1174,7 +1342,7 @@ func (x *UsageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageResponse.ProtoReflect.Descriptor instead.
 func (*UsageResponse) Descriptor() ([]byte, []int) {
-	return file_internal_data_shard_shardpb_shard_proto_rawDescGZIP(), []int{14}
+	return file_internal_data_shard_shardpb_shard_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *UsageResponse) GetBytes() int64 {
@@ -1210,7 +1378,7 @@ type DifferenceRecord struct {
 
 func (x *DifferenceRecord) Reset() {
 	*x = DifferenceRecord{}
-	mi := &file_internal_data_shard_shardpb_shard_proto_msgTypes[15]
+	mi := &file_internal_data_shard_shardpb_shard_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1222,7 +1390,7 @@ func (x *DifferenceRecord) String() string {
 func (*DifferenceRecord) ProtoMessage() {}
 
 func (x *DifferenceRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_shard_shardpb_shard_proto_msgTypes[15]
+	mi := &file_internal_data_shard_shardpb_shard_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1235,7 +1403,7 @@ func (x *DifferenceRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DifferenceRecord.ProtoReflect.Descriptor instead.
 func (*DifferenceRecord) Descriptor() ([]byte, []int) {
-	return file_internal_data_shard_shardpb_shard_proto_rawDescGZIP(), []int{15}
+	return file_internal_data_shard_shardpb_shard_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *DifferenceRecord) GetDifferingRanges() []*topologypb.KeyRange {
@@ -1315,13 +1483,14 @@ const file_internal_data_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x0fChangesResponse\x12\x18\n" +
 	"\acommits\x18\x01 \x01(\fR\acommits\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x04R\athrough\x12#\n" +
-	"\romitted_bytes\x18\x03 \x01(\x04R\fomittedBytes\"\xcf\x01\n" +
+	"\romitted_bytes\x18\x03 \x01(\x04R\fomittedBytes\"\x81\x02\n" +
 	"\fProbeRequest\x129\n" +
 	"\x06ranges\x18\x01 \x03(\v2!.quire.internal.topology.KeyRangeR\x06ranges\x12\x1f\n" +
 	"\vlease_owner\x18\x02 \x01(\x04R\n" +
 	"leaseOwner\x12)\n" +
 	"\x10needs_retentions\x18\x03 \x01(\bR\x0fneedsRetentions\x128\n" +
-	"\x18accepts_paged_retentions\x18\x04 \x01(\bR\x16acceptsPagedRetentions\"\x86\x04\n" +
+	"\x18accepts_paged_retentions\x18\x04 \x01(\bR\x16acceptsPagedRetentions\x120\n" +
+	"\x14needs_journal_starts\x18\x05 \x01(\bR\x12needsJournalStarts\"\xd8\x04\n" +
 	"\rProbeResponse\x12B\n" +
 	"\vheld_ranges\x18\x01 \x03(\v2!.quire.internal.topology.KeyRangeR\n" +
 	"heldRanges\x12J\n" +
@@ -1337,7 +1506,21 @@ const file_internal_data_shard_shardpb_shard_proto_rawDesc = "" +
 	"retentions\x18\t \x01(\v2\x1f.quire.internal.retention.TableR\n" +
 	"retentions\x120\n" +
 	"\x14has_paged_retentions\x18\n" +
-	" \x01(\bR\x12hasPagedRetentions\"f\n" +
+	" \x01(\bR\x12hasPagedRetentions\x12%\n" +
+	"\x0ejournal_starts\x18\v \x01(\fR\rjournalStarts\x12)\n" +
+	"\x10retentions_start\x18\f \x01(\x04R\x0fretentionsStart\"\xcb\x01\n" +
+	"\x0eJournalRequest\x129\n" +
+	"\x06ranges\x18\x01 \x03(\v2!.quire.internal.topology.KeyRangeR\x06ranges\x12\x14\n" +
+	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x1b\n" +
+	"\tmax_bytes\x18\x03 \x01(\x04R\bmaxBytes\x12\x1f\n" +
+	"\vis_prefetch\x18\x04 \x01(\bR\n" +
+	"isPrefetch\x12*\n" +
+	"\x11needs_state_bytes\x18\x05 \x01(\bR\x0fneedsStateBytes\"f\n" +
+	"\x0fJournalResponse\x12\x18\n" +
+	"\acommits\x18\x01 \x01(\fR\acommits\x12\x18\n" +
+	"\athrough\x18\x02 \x01(\x04R\athrough\x12\x1f\n" +
+	"\vstate_bytes\x18\x03 \x01(\x04R\n" +
+	"stateBytes\"f\n" +
 	"\x11RetentionsRequest\x12\x1f\n" +
 	"\vlease_owner\x18\x01 \x01(\x04R\n" +
 	"leaseOwner\x12\x18\n" +
@@ -1390,7 +1573,7 @@ func file_internal_data_shard_shardpb_shard_proto_rawDescGZIP() []byte {
 	return file_internal_data_shard_shardpb_shard_proto_rawDescData
 }
 
-var file_internal_data_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_internal_data_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_internal_data_shard_shardpb_shard_proto_goTypes = []any{
 	(*Checkpoint)(nil),          // 0: quire.internal.shard.Checkpoint
 	(*GetRequest)(nil),          // 1: quire.internal.shard.GetRequest
@@ -1401,36 +1584,39 @@ var file_internal_data_shard_shardpb_shard_proto_goTypes = []any{
 	(*ChangesResponse)(nil),     // 6: quire.internal.shard.ChangesResponse
 	(*ProbeRequest)(nil),        // 7: quire.internal.shard.ProbeRequest
 	(*ProbeResponse)(nil),       // 8: quire.internal.shard.ProbeResponse
-	(*RetentionsRequest)(nil),   // 9: quire.internal.shard.RetentionsRequest
-	(*RetentionsResponse)(nil),  // 10: quire.internal.shard.RetentionsResponse
-	(*ExportRequest)(nil),       // 11: quire.internal.shard.ExportRequest
-	(*ExportResponse)(nil),      // 12: quire.internal.shard.ExportResponse
-	(*UsageRequest)(nil),        // 13: quire.internal.shard.UsageRequest
-	(*UsageResponse)(nil),       // 14: quire.internal.shard.UsageResponse
-	(*DifferenceRecord)(nil),    // 15: quire.internal.shard.DifferenceRecord
-	(*topologypb.KeyRange)(nil), // 16: quire.internal.topology.KeyRange
-	(*retentionpb.Table)(nil),   // 17: quire.internal.retention.Table
-	(*retentionpb.Rule)(nil),    // 18: quire.internal.retention.Rule
+	(*JournalRequest)(nil),      // 9: quire.internal.shard.JournalRequest
+	(*JournalResponse)(nil),     // 10: quire.internal.shard.JournalResponse
+	(*RetentionsRequest)(nil),   // 11: quire.internal.shard.RetentionsRequest
+	(*RetentionsResponse)(nil),  // 12: quire.internal.shard.RetentionsResponse
+	(*ExportRequest)(nil),       // 13: quire.internal.shard.ExportRequest
+	(*ExportResponse)(nil),      // 14: quire.internal.shard.ExportResponse
+	(*UsageRequest)(nil),        // 15: quire.internal.shard.UsageRequest
+	(*UsageResponse)(nil),       // 16: quire.internal.shard.UsageResponse
+	(*DifferenceRecord)(nil),    // 17: quire.internal.shard.DifferenceRecord
+	(*topologypb.KeyRange)(nil), // 18: quire.internal.topology.KeyRange
+	(*retentionpb.Table)(nil),   // 19: quire.internal.retention.Table
+	(*retentionpb.Rule)(nil),    // 20: quire.internal.retention.Rule
 }
 var file_internal_data_shard_shardpb_shard_proto_depIdxs = []int32{
-	16, // 0: quire.internal.shard.Checkpoint.held_ranges:type_name -> quire.internal.topology.KeyRange
-	17, // 1: quire.internal.shard.Checkpoint.retentions:type_name -> quire.internal.retention.Table
-	16, // 2: quire.internal.shard.ChangesRequest.ranges:type_name -> quire.internal.topology.KeyRange
-	16, // 3: quire.internal.shard.ProbeRequest.ranges:type_name -> quire.internal.topology.KeyRange
-	16, // 4: quire.internal.shard.ProbeResponse.held_ranges:type_name -> quire.internal.topology.KeyRange
-	16, // 5: quire.internal.shard.ProbeResponse.assigned_ranges:type_name -> quire.internal.topology.KeyRange
-	16, // 6: quire.internal.shard.ProbeResponse.damaged_ranges:type_name -> quire.internal.topology.KeyRange
-	17, // 7: quire.internal.shard.ProbeResponse.retentions:type_name -> quire.internal.retention.Table
-	16, // 8: quire.internal.shard.ExportRequest.range:type_name -> quire.internal.topology.KeyRange
-	18, // 9: quire.internal.shard.ExportResponse.horizons:type_name -> quire.internal.retention.Rule
-	16, // 10: quire.internal.shard.DifferenceRecord.differing_ranges:type_name -> quire.internal.topology.KeyRange
-	16, // 11: quire.internal.shard.DifferenceRecord.lacking_ranges:type_name -> quire.internal.topology.KeyRange
-	16, // 12: quire.internal.shard.DifferenceRecord.sourceless_ranges:type_name -> quire.internal.topology.KeyRange
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	18, // 0: quire.internal.shard.Checkpoint.held_ranges:type_name -> quire.internal.topology.KeyRange
+	19, // 1: quire.internal.shard.Checkpoint.retentions:type_name -> quire.internal.retention.Table
+	18, // 2: quire.internal.shard.ChangesRequest.ranges:type_name -> quire.internal.topology.KeyRange
+	18, // 3: quire.internal.shard.ProbeRequest.ranges:type_name -> quire.internal.topology.KeyRange
+	18, // 4: quire.internal.shard.ProbeResponse.held_ranges:type_name -> quire.internal.topology.KeyRange
+	18, // 5: quire.internal.shard.ProbeResponse.assigned_ranges:type_name -> quire.internal.topology.KeyRange
+	18, // 6: quire.internal.shard.ProbeResponse.damaged_ranges:type_name -> quire.internal.topology.KeyRange
+	19, // 7: quire.internal.shard.ProbeResponse.retentions:type_name -> quire.internal.retention.Table
+	18, // 8: quire.internal.shard.JournalRequest.ranges:type_name -> quire.internal.topology.KeyRange
+	18, // 9: quire.internal.shard.ExportRequest.range:type_name -> quire.internal.topology.KeyRange
+	20, // 10: quire.internal.shard.ExportResponse.horizons:type_name -> quire.internal.retention.Rule
+	18, // 11: quire.internal.shard.DifferenceRecord.differing_ranges:type_name -> quire.internal.topology.KeyRange
+	18, // 12: quire.internal.shard.DifferenceRecord.lacking_ranges:type_name -> quire.internal.topology.KeyRange
+	18, // 13: quire.internal.shard.DifferenceRecord.sourceless_ranges:type_name -> quire.internal.topology.KeyRange
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_internal_data_shard_shardpb_shard_proto_init() }
@@ -1444,7 +1630,7 @@ func file_internal_data_shard_shardpb_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_data_shard_shardpb_shard_proto_rawDesc), len(file_internal_data_shard_shardpb_shard_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
