@@ -53,7 +53,7 @@ An unmeasured figure is `null`, and infinity is `1.7976931348623157e+308`.
 | Field | Meaning |
 |---|---|
 | `committed_per_second`, `p50_ms`, `p99_ms`, `p999_ms`, `max_ms` | Folder transactions after `--warmup`; `operations` has the other kinds |
-| `round_trip_ms`, `latency_limit_ms` | The median TCP handshake R; the larger of 25 ms and 15 R |
+| `round_trip_ms`, `latency_limit_ms` | The median TCP handshake R; `--latency-limit`, or with `merge --floor` the larger of 25 ms and twice the floor's p99 |
 | `sustained` | p99 is within that limit, no lag grows, and the audit passed |
 | `audit_ok`, `audit_problems`, `failed_count`, `first_error` | Correctness and failures |
 | `abort_rate`, `search_refused_fraction` | Shares of the attempts and of the searches |

@@ -47,7 +47,7 @@ run_on_all_hosts() {
 
 run_phase() {
   local kit=$directory/$1/kit name variables=()
-  for name in SYSTEM PORT GENERATORS INIT_FLAGS AGENT_FLAGS CONNECTIONS SHARED_BUFFERS TIMEOUT_SECONDS GOMAXPROCS; do
+  for name in SYSTEM PORT GENERATORS INIT_FLAGS SERVER_FLAGS AGENT_FLAGS FLOOR_SECONDS CONNECTIONS SHARED_BUFFERS TIMEOUT_SECONDS GOMAXPROCS; do
     [ -z "${!name:-}" ] || variables+=("$name=${!name}")
   done
   run_remote "$1" env "${variables[@]}" "BIN=$kit/bin/$build" "KEYS=$kit/keys" "DIRECTORY=$directory/$1/state" \
@@ -80,8 +80,9 @@ install_build() (
   cp "$hosts_file" "$kit/hosts"
   if [ -n "${1:-}" ]; then
     cp "$1/quire" "$1/$system-bench" "$kit/bin/$build"
+    go -C "$root" build -o "$kit/bin/$build/" ./bench/floor
   else
-    go -C "$root" build -o "$kit/bin/$build/" ./cmd/quire ./cmd/quire-bench
+    go -C "$root" build -o "$kit/bin/$build/" ./cmd/quire ./cmd/quire-bench ./bench/floor
     [ "$system" = quire ] || go -C "$root/bench/peers" build -o "$kit/bin/$build/postgres-bench" ./postgres
   fi
   cd "$root"
@@ -100,6 +101,9 @@ run_workload() {
   if $is_interrupted; then exit 130; fi
   return "$status"
 }
+
+# collect_files HOST OUTPUT_DIRECTORY NAME... copies the results of those runs to this machine.
+collect_files() { run_phase "$1" collect - "${@:3}" >"$2/$1.tar.gz"; }
 
 load_namespace() {
   run_on_all_hosts run_phase load "$@" >&2
@@ -127,6 +131,7 @@ case $phase in
   install) install_build "${1:-}" ;;
   load) load_namespace "$@" ;;
   run) run_workload "$@" ;;
+  collect) (($# >= 2)) || exit_with_error "phase collect needs OUTPUT_DIRECTORY NAME..." && mkdir -p "$1" && run_on_all_hosts collect_files "$@" ;;
   restart)
     run_on_all_hosts run_phase stop
     (($# == 0)) || run_on_all_hosts run_phase restore "$1"

@@ -173,6 +173,9 @@ func (r *runner) surveyFolders(ctx context.Context) error {
 func (r *runner) auditFolders(ctx context.Context) AuditReport {
 	fileCensus := newCensus(r.layout, &r.problems)
 	err := cmp.Or(ctx.Err(), r.ledger.resolveOutcomes(ctx))
+	if err == nil && r.sharing != nil {
+		err = r.exchangeChanges(ctx)
+	}
 	if err == nil {
 		err = scanFolders(ctx, r.backend, r.layout, func(folder int, contents FolderContents) {
 			fileCensus.addFolder(folder, contents)

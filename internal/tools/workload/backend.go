@@ -87,6 +87,9 @@ type FolderTransaction struct {
 	// Attachment, if not nil, comes from Uploader and is put at AttachmentKey in the same commit.
 	Attachment    *Attachment
 	AttachmentKey string
+	// IsTraced asks the backend to set Stages, if it can, also after a failure.
+	IsTraced bool
+	Stages   []TracedStage
 }
 
 // Plan is the writes of one attempt.
@@ -145,6 +148,25 @@ type Rebalancer interface {
 	WaitForRebalancing(ctx context.Context) error
 }
 
+// PartitionSource is the optional interface of a Backend whose indexes have partitions.
+type PartitionSource interface {
+	VersionSource
+	ListIndexPartitions(ctx context.Context) ([]PartitionStatus, error)
+}
+
+// PartitionStatus describes one index partition. One without a generation has IndexedVersion 0 and an infinite TextLag.
+type PartitionStatus struct {
+	ID             uint64
+	IndexedVersion uint64
+	TextLag        Milliseconds
+}
+
+// ErrorClassifier is the optional interface of a Backend whose errors have codes.
+type ErrorClassifier interface {
+	// GetErrorCode returns "" for an error without one.
+	GetErrorCode(err error) string
+}
+
 // SearchKind is the meaning of Search.Pattern.
 type SearchKind int
 
@@ -196,6 +218,8 @@ type CounterProvider interface {
 type ServerStatus struct {
 	// Version increases by 1 with each commit.
 	Version uint64
+	// Leader is the id of a node, or 0.
+	Leader uint64
 	// Nodes omits the nodes that are down.
 	Nodes []NodeStatus
 }

@@ -31,7 +31,8 @@ func BenchmarkFolderTransaction(b *testing.B) {
 		r.ledger.folders[index].expected.fileCount = int(folder.targetSize)
 	}
 	r.activeFolders = layout.listOwnedFolders(func(folder *folderLayout) bool { return folder.isActive })
-	r.balancer = newBalancer(layout, r.activeFolders, r.ledger.getFileCount)
+	r.getFileCount = r.ledger.getFileCount
+	r.balancer = newBalancer(layout, r.activeFolders, r.getFileCount)
 	table := newSkewModel(GetDefaultRunOptions().Skew, layout, 1).buildTable(0, 60_000)
 	w, sequence := r.newWorker(), distribution.Sequence(1)
 	b.ReportAllocs()

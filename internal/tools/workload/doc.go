@@ -8,7 +8,8 @@
 // Invariants:
 //   - Latency runs from the scheduled arrival. An arrival that fails, times out or is dropped is
 //     infinitely slow; none is omitted.
-//   - Only one part of a split run writes to a folder, so each part's audit is exact.
+//   - A folder's owner knows every commit to it before the audit: it is the only writer, or the
+//     other parts have sent it their changes (sharedfolders.go). So each part's audit is exact.
 //   - The ledger changes only by a known outcome. Unknown outcomes are resolved before the audit.
 //   - Memory is proportional to the folder count, plus 1 bit per file in the audit and 4 bytes per
 //     file in a mix that reads files.

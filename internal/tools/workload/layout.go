@@ -29,7 +29,7 @@ type layout struct {
 }
 
 type folderLayout struct {
-	// prefix is empty for a folder that belongs to another part.
+	// prefix is empty for a folder that belongs to another part, unless the parts share their folders.
 	prefix string
 	tenant int32
 	// targetSize is the file count that the run maintains.
@@ -37,9 +37,9 @@ type folderLayout struct {
 	partIndex  int32
 	// isActive is set if ordinary transactions use the folder as a source and as a destination.
 	isActive bool
+	// isOwned is set if this part surveys and audits the folder.
+	isOwned bool
 }
-
-func (f *folderLayout) isOwned() bool { return f.prefix != "" }
 
 // findGeneratedLayout returns the layout of the namespace that Load stored.
 func findGeneratedLayout(ctx context.Context, backend Backend, part Part) (*layout, error) {
@@ -80,14 +80,23 @@ func newGeneratedLayout(generated *namespace.Namespace, part Part) *layout {
 			firstFile, endFile := generated.GetLoadedFiles(folder)
 			l.folders[folder] = folderLayout{
 				tenant: int32(tenant), targetSize: int32(endFile - firstFile), partIndex: int32(block % part.Count),
-				isActive: endFile-firstFile >= movesPerTransaction,
+				isActive: endFile-firstFile >= movesPerTransaction, isOwned: block%part.Count == part.Index,
 			}
-			if block%part.Count == part.Index {
+			if l.folders[folder].isOwned {
 				l.folders[folder].prefix = generated.GetFolderPrefix(folder)
 			}
 		}
 	}
 	return l
+}
+
+// generateAllPrefixes lets this part of a generated namespace use the folders of the others.
+func (l *layout) generateAllPrefixes() {
+	for index := range l.folders {
+		if !l.folders[index].isOwned {
+			l.folders[index].prefix = l.generated.GetFolderPrefix(index)
+		}
+	}
 }
 
 // findTreeLayout returns the folders under treePrefix. Each top-level directory is a tenant.
@@ -121,7 +130,7 @@ func findTreeLayout(ctx context.Context, backend Backend, treePrefix string, see
 		}
 		l.folders = append(l.folders, folderLayout{
 			prefix: prefix, tenant: int32(l.tenantCount - 1), targetSize: fileCounts[prefix],
-			isActive: fileCounts[prefix] >= movesPerTransaction,
+			isActive: fileCounts[prefix] >= movesPerTransaction, isOwned: true,
 		})
 	}
 	return l, nil
@@ -131,7 +140,7 @@ func findTreeLayout(ctx context.Context, backend Backend, treePrefix string, see
 func (l *layout) listOwnedFolders(isIncluded func(*folderLayout) bool) []int {
 	var folders []int
 	for index := range l.folders {
-		if folder := &l.folders[index]; folder.isOwned() && isIncluded(folder) {
+		if folder := &l.folders[index]; folder.isOwned && isIncluded(folder) {
 			folders = append(folders, index)
 		}
 	}

@@ -5,9 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
-	"hash/maphash"
 	"sync"
 
+	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/palisade-docs/quire/internal/tools/workload/distribution"
@@ -18,8 +18,7 @@ const resolveConcurrency = 64
 // ledger is the state that the acknowledged commits imply. Its updates commute, so the order in
 // which acknowledgements arrive does not matter.
 type ledger struct {
-	hashSeed maphash.Seed
-	folders  []folderRecord
+	folders []folderRecord
 
 	mutex           sync.Mutex
 	unknownOutcomes []unknownOutcome
@@ -63,11 +62,11 @@ type unknownOutcome struct {
 }
 
 func newLedger(folderCount int) *ledger {
-	return &ledger{hashSeed: maphash.MakeSeed(), folders: make([]folderRecord, folderCount)}
+	return &ledger{folders: make([]folderRecord, folderCount)}
 }
 
 func (l *ledger) hashFile(name string, checksum uint64) uint64 {
-	return distribution.DeriveSeed(maphash.String(l.hashSeed, name), checksum)
+	return distribution.DeriveSeed(xxhash.Sum64String(name), checksum)
 }
 
 func (l *ledger) summarizeFolder(contents FolderContents) (folderSummary, error) {
@@ -119,14 +118,17 @@ func (l *ledger) finishWrite(folder int, change folderChange, isCommitted bool, 
 		return
 	}
 	record.lastWriteVersion = max(record.lastWriteVersion, version)
-	record.expected.fileCount += change.fileCountDelta
-	record.expected.digest += change.digestDelta
-	if change.revision != 0 {
-		// Counting commits, instead of copying change.revision, exposes a lost update.
-		record.expected.revision++
-	}
-	if change.revision > record.manifestRevision {
-		record.manifestRevision, record.expected.manifestCRC = change.revision, change.manifestCRC
+	record.addChange(change, min(1, change.revision))
+}
+
+// addChange applies commits, of which manifestWriteCount wrote the manifest.
+func (r *folderRecord) addChange(change folderChange, manifestWriteCount uint64) {
+	r.expected.fileCount += change.fileCountDelta
+	r.expected.digest += change.digestDelta
+	// Counting commits, instead of copying change.revision, exposes a lost update.
+	r.expected.revision += manifestWriteCount
+	if change.revision > r.manifestRevision {
+		r.manifestRevision, r.expected.manifestCRC = change.revision, change.manifestCRC
 	}
 }
 

@@ -39,6 +39,8 @@ type LoadOptions struct {
 	Part       Part
 	// Concurrency is the number of transactions in flight.
 	Concurrency int
+	// SkipsIndexWait returns after the last write.
+	SkipsIndexWait bool
 }
 
 // Validate returns an error that names the first invalid option.
@@ -110,7 +112,7 @@ func Load(ctx context.Context, backend Backend, options LoadOptions) (*LoadRepor
 	report.DurationSeconds = time.Since(start).Seconds()
 	report.ObjectsPerSecond = divide(float64(report.WrittenCount), report.DurationSeconds)
 	// Only the last part to finish polls the status.
-	if isComplete, err := isLoadComplete(ctx, backend); err != nil || !isComplete {
+	if isComplete, err := isLoadComplete(ctx, backend); err != nil || !isComplete || options.SkipsIndexWait {
 		return report, err
 	}
 	if err := waitForIndexes(ctx, backend); err != nil {

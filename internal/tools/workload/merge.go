@@ -7,7 +7,7 @@ import (
 )
 
 // MergeReports combines the reports of all parts of one split run. Percentiles come from the
-// merged histograms. Scenario sections remain in the reports of the parts.
+// merged histograms. The sections of scenarios other than overload remain in the reports of the parts.
 func MergeReports(parts []*Report) (*Report, error) {
 	if err := validateParts(parts); err != nil {
 		return nil, err
@@ -18,7 +18,10 @@ func MergeReports(parts []*Report) (*Report, error) {
 	// Only the first part has the figures from the status.
 	merged := *parts[slices.IndexFunc(parts, func(part *Report) bool { return part.Part == Part{Count: len(parts)}.String() })]
 	merged.Part = Part{Count: 1}.String()
-	merged.Timeline, merged.OldSnapshots, merged.HotFolder, merged.Overload = nil, nil, nil, nil
+	merged.OldSnapshots, merged.HotFolder, merged.TraceHistogram = nil, nil, TraceHistogram{}
+	if merged.Overload != nil {
+		merged.Overload = new(*merged.Overload)
+	}
 	merged.AuditReport, merged.SubstitutedCount, merged.UnknownOutcomeCount = AuditReport{AuditOK: true}, 0, 0
 	headline, others := newStatistics(3), map[string]*statistics{}
 	var clientCPUMicroseconds float64
@@ -37,6 +40,7 @@ func MergeReports(parts []*Report) (*Report, error) {
 		for index, sums := range part.StageHistogram {
 			merged.StageHistogram.addBucket(index, sums)
 		}
+		merged.TraceHistogram.addHistogram(part.TraceHistogram)
 		merged.CounterRates = append(merged.CounterRates, part.CounterRates...)
 		merged.UsageProblems = append(merged.UsageProblems, part.UsageProblems...)
 		merged.IsInterrupted = merged.IsInterrupted || part.IsInterrupted
@@ -68,29 +72,9 @@ func MergeReports(parts []*Report) (*Report, error) {
 	if merged.Timeline, err = mergeTimelines(parts); err != nil {
 		return nil, err
 	}
-	return &merged, merged.fillResults(headline, others, false)
-}
-
-func mergeTimelines(parts []*Report) ([]TimelineSecond, error) {
-	var seconds []*statistics
-	var applyLags []*Milliseconds
-	for _, part := range parts {
-		for index, point := range part.Timeline {
-			if index == len(seconds) {
-				seconds, applyLags = append(seconds, newStatistics(2)), append(applyLags, nil)
-			}
-			counts := OperationCounts{AcknowledgedCount: point.CommittedCount, FailedCount: point.FailedCount}
-			if err := seconds[index].addReport(OperationReport{OperationCounts: counts, Histogram: point.Histogram}); err != nil {
-				return nil, fmt.Errorf("part %s, second %d: %w", part.Part, index, err)
-			}
-			applyLags[index] = getLargerLatency(applyLags[index], point.ApplyLag)
-		}
-	}
-	timeline, err := buildTimeline(seconds, false)
-	for index := range timeline {
-		timeline[index].ApplyLag = applyLags[index]
-	}
-	return timeline, err
+	err = merged.fillResults(headline, others, false)
+	merged.Evaluate(nil)
+	return &merged, err
 }
 
 func validateParts(parts []*Report) error {
@@ -108,8 +92,9 @@ func validateParts(parts []*Report) error {
 		}
 		isSeen[part.Index] = true
 		if report.Seed != first.Seed || report.Mix != first.Mix || report.Scenario != first.Scenario || report.OfferedRate != first.OfferedRate ||
-			report.ClientCount != first.ClientCount || report.DurationSeconds != first.DurationSeconds && !report.IsInterrupted && !first.IsInterrupted {
-			return fmt.Errorf("parts %s and %s differ in seed, mix, scenario, rate, clients or duration", first.Part, report.Part)
+			report.ClientCount != first.ClientCount || report.SharesFolders != first.SharesFolders ||
+			report.DurationSeconds != first.DurationSeconds && !report.IsInterrupted && !first.IsInterrupted {
+			return fmt.Errorf("parts %s and %s differ in seed, mix, scenario, rate, clients, shared folders or duration", first.Part, report.Part)
 		}
 	}
 	return nil

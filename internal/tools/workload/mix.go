@@ -53,6 +53,9 @@ type result struct {
 	// startedAt is when a worker began the operation. firstReadAt and lastReadAt are when the first
 	// and the last attempt of a folder transaction had read the folder.
 	startedAt, firstReadAt, lastReadAt time.Duration
+	// errorCode is set for a failure, and stages for a traced folder transaction.
+	errorCode string
+	stages    []TracedStage
 }
 
 // getMix returns the operations of the mix called name, the folder transaction first, or nil.
@@ -134,10 +137,11 @@ func (s *arrivalSampler) drawArrival(random *rand.Rand, sourceFolders distributi
 	return next
 }
 
-// ownsArrival reports whether this part executes next. Exactly one part does.
+// ownsArrival reports whether this part executes next. Exactly one part does, except for the read of a file that has moved
+// in shared folders: its previous mover reads it too, until that has missed it once.
 func (r *runner) ownsArrival(next arrival) bool {
 	if next.operation.target == targetReadFile {
 		return r.fileLocations[next.target].Load() != 0
 	}
-	return r.layout.folders[next.target].isOwned()
+	return r.layout.folders[next.target].isOwned
 }

@@ -1,7 +1,9 @@
 package workload
 
 import (
+	"cmp"
 	"context"
+	"maps"
 	"math"
 	"slices"
 	"time"
@@ -13,6 +15,8 @@ const (
 	statusTimeout = 2 * time.Second
 	// A status call is followed by a pause of at least statusPauseFactor times its duration, so that a slow leader gets fewer.
 	statusPauseFactor = 4
+	// partitionSampleSeconds is the interval between two requests of the index status, which visits every builder.
+	partitionSampleSeconds = 10
 	// lagGrowthLimit exceeds the noise that the age of the nodes' reports adds to the lag.
 	lagGrowthLimit Milliseconds = 500
 )
@@ -25,9 +29,29 @@ type costMonitor struct {
 	first, last statusSample
 	sampleCount int
 	lags        []lagSample
+	// samples is keyed by the measured second.
+	samples map[int]ServerSample
 
 	clientCPUTime     time.Duration
 	clientCommitCount int64
+}
+
+// Spread describes a lag over all nodes or partitions.
+type Spread struct {
+	Half   Milliseconds `json:"half_ms"`
+	Ninety Milliseconds `json:"ninety_ms"`
+	Last   Milliseconds `json:"last_ms"`
+	LastID uint64       `json:"last_id"`
+}
+
+// newSpread returns nil for an empty lagsByID.
+func newSpread(lagsByID map[uint64]Milliseconds) *Spread {
+	ids := slices.SortedFunc(maps.Keys(lagsByID), func(a, b uint64) int { return cmp.Compare(lagsByID[a], lagsByID[b]) })
+	if len(ids) == 0 {
+		return nil
+	}
+	lastID := ids[len(ids)-1]
+	return &Spread{Half: lagsByID[ids[(len(ids)-1)/2]], Ninety: lagsByID[ids[(9*len(ids)-1)/10]], Last: lagsByID[lastID], LastID: lastID}
 }
 
 type statusSample struct {
@@ -49,17 +73,13 @@ func (r *runner) monitorCosts(ctx context.Context) {
 	}
 	startCPUTime, startCommitCount := getProcessCPUTime(), r.commitCount.Load()
 	source, hasStatus := r.backend.(StatusSource)
+	r.costs.samples = map[int]ServerSample{}
 	var nextStatusOffset time.Duration
 	for offset := r.options.Warmup; lifetime.Sleep(ctx, offset-r.getElapsed()); {
 		r.costs.clientCPUTime = getProcessCPUTime() - startCPUTime
 		r.costs.clientCommitCount = r.commitCount.Load() - startCommitCount
 		if callOffset := r.getElapsed(); hasStatus && r.options.Part.Index == 0 && (callOffset >= nextStatusOffset || offset == r.end) {
-			statusCtx, cancel := context.WithTimeout(ctx, statusTimeout)
-			// The counters are cumulative, so the next sample makes up for a failed one.
-			if status, err := source.GetStatus(statusCtx); err == nil {
-				r.costs.addStatus(status, r.getElapsed(), r.commitCount.Load())
-			}
-			cancel()
+			r.sampleStatus(ctx, source)
 			nextStatusOffset = r.getElapsed() + statusPauseFactor*(r.getElapsed()-callOffset)
 		}
 		if offset == r.end {
@@ -69,23 +89,60 @@ func (r *runner) monitorCosts(ctx context.Context) {
 	}
 }
 
-func (m *costMonitor) addStatus(status ServerStatus, offset time.Duration, commitCount int64) {
+// sampleStatus requests the status once. The counters are cumulative, so the next sample makes up for a failed one.
+func (r *runner) sampleStatus(ctx context.Context, source StatusSource) {
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	callOffset, sample := r.getElapsed(), ServerSample{StatusLatency: new(InfiniteLatency)}
+	if status, err := source.GetStatus(ctx); err == nil {
+		sample.StatusLatency, sample.Leader = new(toMilliseconds(r.getElapsed()-callOffset)), status.Leader
+		if sample.ApplyLagByNode = r.costs.addStatus(status, r.getElapsed(), r.commitCount.Load()); sample.ApplyLagByNode != nil {
+			sample.ApplyLag = &sample.ApplyLagByNode.Last
+		}
+	}
+	r.costs.samples[r.getMeasuredSecond(callOffset)] = sample
+}
+
+// monitorPartitions returns the text lag of the index partitions, by measured second.
+func (r *runner) monitorPartitions(ctx context.Context) map[int]*Spread {
+	source, hasPartitions := r.backend.(PartitionSource)
+	spreads := map[int]*Spread{}
+	for second := partitionSampleSeconds / 2; hasPartitions && r.options.Part.Index == 0; second += partitionSampleSeconds {
+		if offset := r.options.Warmup + time.Duration(second)*time.Second; offset >= r.end || !lifetime.Sleep(ctx, offset-r.getElapsed()) {
+			break
+		}
+		callCtx, cancel := context.WithTimeout(ctx, statusTimeout)
+		partitions, _ := source.ListIndexPartitions(callCtx) // A failure leaves this second without a sample.
+		cancel()
+		lagsByID := map[uint64]Milliseconds{}
+		for _, partition := range partitions {
+			lagsByID[partition.ID] = partition.TextLag
+		}
+		spreads[second] = newSpread(lagsByID)
+	}
+	return spreads
+}
+
+// addStatus returns the apply lag of the nodes, or nil if it is unknown.
+func (m *costMonitor) addStatus(status ServerStatus, offset time.Duration, commitCount int64) *Spread {
 	m.last = statusSample{offset: offset, version: status.Version, commitCount: commitCount}
 	if m.sampleCount++; m.sampleCount == 1 {
 		m.first, m.previousNodes = m.last, map[uint64]NodeStatus{}
 	}
-	slowestVersion := status.Version
+	lagsByID := map[uint64]Milliseconds{}
 	for _, node := range status.Nodes {
 		m.addNode(node)
-		if node.AppliedVersion != 0 {
-			slowestVersion = min(slowestVersion, node.AppliedVersion)
+		if node.AppliedVersion != 0 && status.Version > m.first.version {
+			// The lag in versions becomes a time at the mean commit rate.
+			lagShare := float64(status.Version-min(status.Version, node.AppliedVersion)) / float64(status.Version-m.first.version)
+			lagsByID[node.ID] = toMilliseconds(time.Duration(lagShare * float64(offset-m.first.offset)))
 		}
 	}
-	if status.Version > m.first.version {
-		// The lag in versions becomes a time at the mean commit rate.
-		lag := float64(status.Version-slowestVersion) / float64(status.Version-m.first.version) * float64(offset-m.first.offset)
-		m.lags = append(m.lags, lagSample{offset: offset, lag: toMilliseconds(time.Duration(lag))})
+	spread := newSpread(lagsByID)
+	if spread != nil {
+		m.lags = append(m.lags, lagSample{offset: offset, lag: spread.Last})
 	}
+	return spread
 }
 
 func (m *costMonitor) addNode(node NodeStatus) {

@@ -3,6 +3,7 @@ package workload
 import (
 	"bytes"
 	"context"
+	"errors"
 
 	"github.com/palisade-docs/quire/internal/tools/workload/distribution"
 )
@@ -21,27 +22,36 @@ func (r *runner) setFileLocation(key string, folder int) {
 	}
 }
 
-// getFileKey returns the key of file after the moves that have been acknowledged.
-func (w *worker) getFileKey(file int) string {
-	prefix := w.layout.folders[w.fileLocations[file].Load()-1].prefix
-	w.byteBuffer = w.layout.generated.AppendFileName(append(w.byteBuffer[:0], prefix...), file)
-	return string(w.byteBuffer)
-}
-
-func runGet(ctx context.Context, w *worker, file int) result {
-	key := w.getFileKey(file)
-	body, err := w.backend.Get(ctx, key)
-	if err == nil && w.random.IntN(bodyVerificationPeriod) == 0 {
-		w.byteBuffer = w.layout.generated.AppendNote(w.byteBuffer[:0], file)
-		if !bytes.Equal(body, w.byteBuffer) {
-			w.problems.addProblem("key %q returned a body that differs from the loaded one", key)
-		}
+// readFile calls read with the key of file after the moves that have been acknowledged to this part.
+func (w *worker) readFile(file int, read func(key string) error) result {
+	location := w.fileLocations[file].Load()
+	if location == 0 {
+		return result{err: ErrNotFound}
+	}
+	w.byteBuffer = w.layout.generated.AppendFileName(append(w.byteBuffer[:0], w.layout.folders[location-1].prefix...), file)
+	err := read(string(w.byteBuffer))
+	if w.sharing != nil && errors.Is(err, ErrNotFound) {
+		// The part that has moved the file reads it from now on.
+		w.fileLocations[file].CompareAndSwap(location, 0)
 	}
 	return result{err: err}
 }
 
+func runGet(ctx context.Context, w *worker, file int) result {
+	return w.readFile(file, func(key string) error {
+		body, err := w.backend.Get(ctx, key)
+		if err == nil && w.random.IntN(bodyVerificationPeriod) == 0 {
+			w.byteBuffer = w.layout.generated.AppendNote(w.byteBuffer[:0], file)
+			if !bytes.Equal(body, w.byteBuffer) {
+				w.problems.addProblem("key %q returned a body that differs from the loaded one", key)
+			}
+		}
+		return err
+	})
+}
+
 func runStat(ctx context.Context, w *worker, file int) result {
-	return result{err: w.backend.Stat(ctx, w.getFileKey(file))}
+	return w.readFile(file, func(key string) error { return w.backend.Stat(ctx, key) })
 }
 
 func runList(ctx context.Context, w *worker, folder int) result {

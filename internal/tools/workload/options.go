@@ -20,6 +20,8 @@ const (
 	maxRate     = 1e7
 	maxDuration = 24 * time.Hour
 	maxExponent = 2
+
+	maxImmediateRetryCount = 100
 )
 
 // RunOptions configure Run. Start from GetDefaultRunOptions.
@@ -40,10 +42,18 @@ type RunOptions struct {
 	Warmup, Duration time.Duration
 	// OperationTimeout counts from the scheduled arrival.
 	OperationTimeout time.Duration
+	// ImmediateRetryCount is how often a failed operation is repeated at once, each time with a new OperationTimeout.
+	ImmediateRetryCount int
+	// LatencyLimit is the p99 up to which the rate is sustained.
+	LatencyLimit time.Duration
+	// TraceShare is the fraction of the folder transactions whose stages the store reports.
+	TraceShare float64
 	// MaxInFlight bounds the concurrent operations of this part in the open loop.
 	MaxInFlight int
 
 	Part Part
+	// SharesFolders makes every part transact on every folder.
+	SharesFolders bool
 	// StartAt, if not zero, is when the warmup begins. It aligns the parts of a split run.
 	StartAt time.Time
 	// ReadStartTime, if not nil, is called once this part is ready, and replaces StartAt.
@@ -75,7 +85,7 @@ func GetDefaultRunOptions() RunOptions {
 		Duration: time.Minute, OperationTimeout: 10 * time.Second, MaxInFlight: 8192, Part: Part{Count: 1},
 		LargeBodyBytes: 50_000_000, SnapshotAge: 10 * time.Second, HotFolderRate: 1000, OverloadDuration: 30 * time.Second,
 		Neighbor:     NeighborSchedule{Kinds: NeighborKinds[:len(NeighborKinds)-1], Period: 20 * time.Second},
-		AuditTimeout: 5 * time.Minute, Sleep: SleepPrecisely,
+		LatencyLimit: time.Duration(DefaultLatencyLimit) * time.Millisecond, AuditTimeout: 5 * time.Minute, Sleep: SleepPrecisely,
 	}
 }
 
@@ -102,6 +112,16 @@ func (o RunOptions) Validate() error {
 		return fmt.Errorf("folder rate cap %g is outside 0 to %.0f", o.Skew.FolderRateCap, maxRate)
 	case !isWithin(o.Skew.HotTenantShare, 0.9):
 		return fmt.Errorf("hot tenant share %g is outside 0 to 0.9", o.Skew.HotTenantShare)
+	case o.ImmediateRetryCount < 0 || o.ImmediateRetryCount > maxImmediateRetryCount:
+		return fmt.Errorf("immediate retry count %d is outside 0 to %d", o.ImmediateRetryCount, maxImmediateRetryCount)
+	case o.LatencyLimit <= 0:
+		return fmt.Errorf("latency limit %v must be positive", o.LatencyLimit)
+	case !isWithin(o.TraceShare, 1):
+		return fmt.Errorf("trace share %g is outside 0 to 1", o.TraceShare)
+	case o.SharesFolders && (o.Rate == 0 || o.Part.Count < 2 || o.StartAt.IsZero() && o.ReadStartTime == nil):
+		return fmt.Errorf("shared folders need a rate, at least 2 parts and a start time; got rate %g and part %s", o.Rate, o.Part)
+	case o.SharesFolders && o.Scenario != "" && o.Scenario != ScenarioOverload:
+		return fmt.Errorf("shared folders allow only the scenario %s, got %s", ScenarioOverload, o.Scenario)
 	case o.Tree != "" && (o.Mix != MixTransactions || o.Part.Count != 1):
 		return fmt.Errorf("tree %q needs mix %s and part 1/1, got %s and %s", o.Tree, MixTransactions, o.Mix, o.Part)
 	}

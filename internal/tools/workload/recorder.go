@@ -1,6 +1,8 @@
 package workload
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"math"
 	"sync"
@@ -15,12 +17,28 @@ func (r result) isFailure() bool {
 	return r.err != nil && !errors.Is(r.err, errTooFewFiles) && !errors.Is(r.err, ErrNotFound)
 }
 
+// getErrorCode returns the key of err in OperationReport.FailedByCode.
+func getErrorCode(backend Backend, err error) string {
+	if _, isUnknown := errors.AsType[*UnknownOutcomeError](err); isUnknown {
+		return "outcome_unknown"
+	}
+	var code string
+	if classifier, hasCodes := backend.(ErrorClassifier); hasCodes {
+		code = classifier.GetErrorCode(err)
+	}
+	if code == "" && errors.Is(err, context.DeadlineExceeded) {
+		return "timeout"
+	}
+	return cmp.Or(code, "other")
+}
+
 // statistics accumulates the results of one operation.
 type statistics struct {
 	mutex sync.Mutex
 	// latencies holds the successes, in microseconds.
-	latencies *hdrhistogram.Histogram
-	counts    OperationCounts
+	latencies    *hdrhistogram.Histogram
+	counts       OperationCounts
+	failedByCode map[string]int64
 }
 
 func newStatistics(significantDigitCount int) *statistics {
@@ -37,6 +55,7 @@ func (s *statistics) addResult(latency time.Duration, outcome result) {
 		s.counts.ShortCount++
 	case outcome.isFailure():
 		s.counts.FailedCount++
+		addToEntry(&s.failedByCode, outcome.errorCode, 1)
 		if s.counts.FirstError == "" {
 			s.counts.FirstError = outcome.err.Error()
 		}
@@ -77,6 +96,7 @@ type recorder struct {
 
 	stagesMutex sync.Mutex
 	stages      StageHistogram
+	traces      TraceHistogram
 
 	gapMutex         sync.Mutex
 	lastCommitAt     time.Duration
@@ -84,7 +104,7 @@ type recorder struct {
 }
 
 func newRecorder(from, until time.Duration) *recorder {
-	r := &recorder{from: from, until: until, lastCommitAt: from, dispatchDelays: newStatistics(2), headline: newStatistics(3), stages: StageHistogram{}}
+	r := &recorder{from: from, until: until, lastCommitAt: from, dispatchDelays: newStatistics(2), headline: newStatistics(3), stages: StageHistogram{}, traces: TraceHistogram{}}
 	for offset := from; offset < until; offset += time.Second {
 		r.seconds = append(r.seconds, newStatistics(2))
 	}
@@ -136,6 +156,9 @@ func (r *recorder) recordStages(scheduledAt, finishedAt time.Duration, outcome r
 	r.stagesMutex.Lock()
 	defer r.stagesMutex.Unlock()
 	r.stages.addResult(scheduledAt, finishedAt, outcome)
+	if outcome.stages != nil {
+		r.traces.addResult(finishedAt-scheduledAt, outcome)
+	}
 }
 
 // closeCommitGap ends the current interval without a commit at offset.

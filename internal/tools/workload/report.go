@@ -52,6 +52,8 @@ type OperationReport struct {
 	Max       Milliseconds `json:"max_ms"`
 	AbortRate float64      `json:"abort_rate"`
 	OperationCounts
+	// FailedByCode divides FailedCount by the store's error code, "timeout", "dropped", "outcome_unknown" or "other".
+	FailedByCode map[string]int64 `json:"failed_by_code,omitempty"`
 	// Histogram is the compressed HdrHistogram of the successes, in microseconds, in a split run.
 	Histogram string `json:"histogram,omitempty"`
 }
@@ -66,18 +68,22 @@ type Report struct {
 	OfferedRate     float64 `json:"offered_per_second"`
 	ClientCount     int     `json:"client_count"`
 	DurationSeconds float64 `json:"duration_seconds"`
-	ObjectCount     int     `json:"object_count"`
-	ObjectBytes     *int    `json:"object_size"`
-	ManifestBytes   int     `json:"manifest_size"`
-	FolderRateCap   float64 `json:"folder_rate_cap"`
+	// StartTime is the Unix time of the first measured second.
+	StartTime     float64 `json:"start_time"`
+	SharesFolders bool    `json:"shared_folders"`
+	ObjectCount   int     `json:"object_count"`
+	ObjectBytes   *int    `json:"object_size"`
+	ManifestBytes int     `json:"manifest_size"`
+	FolderRateCap float64 `json:"folder_rate_cap"`
 	// IsFolderRateCapExceeded is set if the namespace has too few folders for the rate.
 	IsFolderRateCapExceeded bool `json:"folder_rate_cap_exceeded"`
 
 	// IsInterrupted is set if the run or its audit was canceled. DurationSeconds ends at the cancellation.
 	IsInterrupted bool `json:"interrupted"`
-	// RoundTrip is the median idle round trip to the servers, from which LatencyLimit follows.
+	// RoundTrip is the median idle round trip to the servers.
 	RoundTrip    *Milliseconds `json:"round_trip_ms"`
 	LatencyLimit Milliseconds  `json:"latency_limit_ms"`
+	Floor        *Floor        `json:"floor,omitempty"`
 
 	CommittedPerSecond float64 `json:"committed_per_second"`
 	// OperationReport describes the folder transactions.
@@ -85,7 +91,11 @@ type Report struct {
 	// MeanStages covers all folder transactions, and SlowestStages the slowest 1%.
 	MeanStages    *StageTimes `json:"mean_stages"`
 	SlowestStages *StageTimes `json:"slowest_stages"`
-	// StageHistogram is the input of MergeReports, in a split run.
+	// Of the traced folder transactions, TypicalTrace covers the middle half and SlowestTrace the slowest 1%.
+	TypicalTrace *TraceTimes `json:"typical_trace,omitempty"`
+	SlowestTrace *TraceTimes `json:"slowest_trace,omitempty"`
+	// TraceHistogram and StageHistogram are the input of MergeReports, in a split run.
+	TraceHistogram   TraceHistogram `json:"trace_histogram,omitempty"`
 	StageHistogram   StageHistogram `json:"stage_histogram,omitempty"`
 	LongestCommitGap Milliseconds   `json:"longest_commit_gap_ms"`
 	DispatchDelayP99 *Milliseconds  `json:"dispatch_delay_p99_ms"`
@@ -103,7 +113,7 @@ type Report struct {
 	ClientCPUMicrosecondsPerCommit *float64      `json:"client_cpu_us_per_commit"`
 	DiskBytesPerCommit             *float64      `json:"disk_bytes_per_commit"`
 	LogBytesPerCommit              *float64      `json:"log_bytes_per_commit"`
-	// IsSustained is set if p99 is within LatencyLimit, no lag grows and the audit passed.
+	// IsSustained is set if p99 is within LatencyLimit, no transaction failed, no lag grows, the audit passed and no floor is spoiled.
 	IsSustained bool `json:"sustained"`
 	UsageReport
 
@@ -114,6 +124,7 @@ type Report struct {
 	Overload     *OverloadReport            `json:"overload,omitempty"`
 	Neighbor     NeighborReport             `json:"neighbor,omitempty"`
 	Timeline     []TimelineSecond           `json:"timeline,omitempty"`
+	Verdict      *Verdict                   `json:"verdict,omitempty"`
 
 	seconds []*statistics
 }
@@ -123,31 +134,16 @@ type Report struct {
 func (r *Report) SummarizeSeconds(start, end int) OperationReport {
 	sum := newStatistics(2)
 	for _, second := range r.seconds[start:end] {
-		sum.addResults(second.latencies, second.counts)
+		sum.addResults(second.latencies, second.counts, second.failedByCode)
 	}
 	summary, _ := sum.buildReport(false) // Only the encoding of a histogram can fail.
 	return summary
 }
 
-// TimelineSecond describes the folder transactions of one measured second: the commits
-// acknowledged in it, and the failures and latencies of the arrivals scheduled in it.
-type TimelineSecond struct {
-	Second         int           `json:"second"`
-	CommittedCount int64         `json:"committed_count"`
-	FailedCount    int64         `json:"failed_count"`
-	P50            *Milliseconds `json:"p50_ms"`
-	P99            *Milliseconds `json:"p99_ms"`
-	P999           *Milliseconds `json:"p999_ms"`
-	Max            *Milliseconds `json:"max_ms"`
-	ApplyLag       *Milliseconds `json:"apply_lag_ms"`
-	// Histogram is like OperationReport.Histogram.
-	Histogram string `json:"histogram,omitempty"`
-}
-
 func (s *statistics) buildReport(includesHistogram bool) (OperationReport, error) {
 	report := OperationReport{
 		P50: s.getPercentile(0.5), P99: s.getPercentile(0.99), P999: s.getPercentile(0.999), Max: s.getPercentile(1),
-		AbortRate: divide(float64(s.counts.AbortCount), float64(s.counts.AttemptCount)), OperationCounts: s.counts,
+		AbortRate: divide(float64(s.counts.AbortCount), float64(s.counts.AttemptCount)), OperationCounts: s.counts, FailedByCode: s.failedByCode,
 	}
 	if !includesHistogram {
 		return report, nil
@@ -166,11 +162,14 @@ func (s *statistics) addReport(report OperationReport) error {
 	if err != nil {
 		return fmt.Errorf("decode histogram: %w", err)
 	}
-	s.addResults(latencies, report.OperationCounts)
+	s.addResults(latencies, report.OperationCounts, report.FailedByCode)
 	return nil
 }
 
-func (s *statistics) addResults(latencies *hdrhistogram.Histogram, counts OperationCounts) {
+func (s *statistics) addResults(latencies *hdrhistogram.Histogram, counts OperationCounts, failedByCode map[string]int64) {
+	for code, count := range failedByCode {
+		addToEntry(&s.failedByCode, code, count)
+	}
 	s.latencies.Merge(latencies)
 	s.counts.SucceededCount += latencies.TotalCount()
 	s.counts.FailedCount += counts.FailedCount
@@ -189,12 +188,11 @@ func (r *Report) fillResults(headline *statistics, others map[string]*statistics
 	}
 	r.CommittedPerSecond = divide(float64(r.AcknowledgedCount), r.DurationSeconds)
 	r.MeanStages, r.SlowestStages = r.StageHistogram.getSlowestMeans(1), r.StageHistogram.getSlowestMeans(slowestFraction)
+	r.TypicalTrace, r.SlowestTrace = r.TraceHistogram.getMeans(0.25, 0.75), r.TraceHistogram.getMeans(1-slowestFraction, 1)
 	r.fillUsage(r.CommittedPerSecond)
 	if !includesHistograms {
-		r.StageHistogram, r.CounterRates = nil, nil
+		r.StageHistogram, r.TraceHistogram, r.CounterRates = nil, nil, nil
 	}
-	r.LatencyLimit = getLatencyLimit(r.RoundTrip)
-	r.IsSustained = r.P99 <= r.LatencyLimit && !r.IsLagGrowing && r.AuditOK
 	r.Operations = map[string]OperationReport{}
 	for name, other := range others {
 		if other.counts == (OperationCounts{}) {
@@ -217,8 +215,14 @@ func (r *runner) buildReport(audit AuditReport, stoppedAt time.Duration, isInter
 		ManifestBytes: r.layout.manifestBytes, FolderRateCap: options.Skew.FolderRateCap,
 		LongestCommitGap: toMilliseconds(r.recorder.longestCommitGap), SubstitutedCount: r.substitutedCount.Load(),
 		UnknownOutcomeCount: len(r.ledger.unknownOutcomes), AuditReport: audit, IsInterrupted: isInterrupted,
+		StartTime: float64(r.start.Add(options.Warmup).UnixMilli()) / 1000, SharesFolders: options.SharesFolders,
+		LatencyLimit: toMilliseconds(options.LatencyLimit), TraceHistogram: TraceHistogram{},
 		RoundTrip: r.roundTrip, StageHistogram: r.recorder.stages, seconds: r.recorder.seconds,
 		UsageReport: UsageReport{CounterRates: r.usage.rates, UsageProblems: r.usage.problems.descriptions},
+	}
+	report.TraceHistogram.addHistogram(r.recorder.traces)
+	if options.SharesFolders && options.Part.Index != 0 {
+		report.SubstitutedCount = 0 // Every part has planned the same moves.
 	}
 	for _, folder := range r.layout.folders {
 		report.ObjectCount += int(folder.targetSize)
@@ -239,41 +243,18 @@ func (r *runner) buildReport(audit AuditReport, stoppedAt time.Duration, isInter
 	if r.scenario != nil {
 		r.scenario.fillReport(report)
 	}
-	if !options.IncludesTimeline && options.Part.Count == 1 {
-		return report, nil
-	}
-	timeline, err := buildTimeline(r.recorder.seconds, options.Part.Count > 1)
+	timeline, err := buildTimeline(r.recorder.seconds, r.costs.samples, options.Part.Count > 1)
 	if err != nil {
 		return nil, err
 	}
-	r.fillApplyLags(timeline)
+	for second, spread := range r.textLags {
+		timeline[second].TextLagByPartition = spread
+	}
 	report.Timeline = timeline[:int(math.Ceil(report.DurationSeconds))]
+	if report.Evaluate(nil); !options.IncludesTimeline && options.Part.Count == 1 {
+		report.Timeline = nil
+	}
 	return report, nil
-}
-
-func buildTimeline(seconds []*statistics, includesHistograms bool) ([]TimelineSecond, error) {
-	timeline := make([]TimelineSecond, len(seconds))
-	for index, second := range seconds {
-		results, err := second.buildReport(includesHistograms)
-		if err != nil {
-			return nil, err
-		}
-		point := &timeline[index]
-		point.Histogram = results.Histogram
-		point.Second, point.CommittedCount, point.FailedCount = index, second.counts.AcknowledgedCount, second.counts.FailedCount
-		if second.counts.SucceededCount+second.counts.FailedCount > 0 {
-			point.P50, point.P99, point.P999, point.Max = &results.P50, &results.P99, &results.P999, &results.Max
-		}
-	}
-	return timeline, nil
-}
-
-func (r *runner) fillApplyLags(timeline []TimelineSecond) {
-	for _, sample := range r.costs.lags {
-		// A sample belongs to the second that it ends.
-		index := int((sample.offset-r.options.Warmup)/time.Second) - 1
-		timeline[min(max(index, 0), len(timeline)-1)].ApplyLag = new(sample.lag)
-	}
 }
 
 // divide returns 0 for a denominator of 0, because JSON cannot hold NaN or infinity.

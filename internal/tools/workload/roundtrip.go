@@ -7,22 +7,10 @@ import (
 )
 
 const (
-	// MinLatencyLimit is the latency limit on a network with short round trips.
-	MinLatencyLimit Milliseconds = 25
-	// roundTripsPerLatencyLimit allows two attempts of five round trips, and their jitter.
-	roundTripsPerLatencyLimit = 15
-	roundTripSampleCount      = 120
-	roundTripProbeTimeout     = 200 * time.Millisecond
-	roundTripTotalTimeout     = 2 * time.Second
+	roundTripSampleCount  = 120
+	roundTripProbeTimeout = 200 * time.Millisecond
+	roundTripTotalTimeout = 2 * time.Second
 )
-
-// getLatencyLimit returns the p99 at or below which a rate is sustained. roundTrip may be nil.
-func getLatencyLimit(roundTrip *Milliseconds) Milliseconds {
-	if roundTrip == nil {
-		return MinLatencyLimit
-	}
-	return max(MinLatencyLimit, roundTripsPerLatencyLimit**roundTrip)
-}
 
 // measureRoundTrip sets roundTrip, in the first part, to the median duration of a TCP handshake with the
 // servers, unless none completes.

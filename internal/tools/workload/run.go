@@ -24,6 +24,7 @@ const (
 	labelHotArrivals
 	labelWorkers
 	labelIndexProbes
+	labelSharedMoves
 )
 
 // scenario is a variation of the standard workload. Its constructor adjusts the runner.
@@ -62,7 +63,11 @@ type runner struct {
 	sampler       *arrivalSampler
 	skew          *skewModel
 	sourceFolders atomic.Pointer[distribution.AliasTable]
-	// activeFolders are the owned folders that ordinary transactions use.
+	// sharing is nil unless the parts share their folders.
+	sharing *sharedFolders
+	// getFileCount returns the size of a folder, as far as the choice of sources and destinations knows it.
+	getFileCount func(folder int) int
+	// activeFolders are the folders that this part's ordinary transactions use.
 	activeFolders []int
 	balancer      *balancer
 	uploads       uploadPool
@@ -76,6 +81,7 @@ type runner struct {
 	otherStatistics map[string]*statistics
 	costs           costMonitor
 	indexLag        indexLagMonitor
+	textLags        map[int]*Spread
 	usage           usageMonitor
 	roundTrip       *Milliseconds
 	// commitCount counts the acknowledged folder transactions of every kind.
@@ -98,6 +104,13 @@ func Run(ctx context.Context, backend Backend, options RunOptions) (*Report, err
 			return nil, fmt.Errorf("read the start time: %w", err)
 		}
 	}
+	if r.options.StartAt = options.StartAt; options.SharesFolders {
+		exchangeCtx, cancel := context.WithDeadline(ctx, options.StartAt)
+		defer cancel()
+		if err := r.prepareSharing(exchangeCtx); err != nil {
+			return nil, fmt.Errorf("exchange the surveys before the start time %s: %w", options.StartAt.Format(time.RFC3339), err)
+		}
+	}
 	if !options.StartAt.IsZero() {
 		remaining := time.Until(options.StartAt)
 		if remaining < 0 {
@@ -113,6 +126,7 @@ func Run(ctx context.Context, backend Backend, options RunOptions) (*Report, err
 	var background sync.WaitGroup
 	background.Go(func() { r.monitorCosts(ctx) })
 	background.Go(func() { r.monitorUsage(ctx) })
+	background.Go(func() { r.textLags = r.monitorPartitions(ctx) })
 	stoppedAt := r.end
 	background.Go(func() {
 		if !lifetime.Sleep(ctx, r.end-r.getElapsed()) {
@@ -158,6 +172,9 @@ func newRunner(ctx context.Context, backend Backend, options RunOptions) (*runne
 	if err != nil {
 		return nil, err
 	}
+	if options.SharesFolders {
+		r.layout.generateAllPrefixes()
+	}
 	if options.Part.Index == 0 {
 		if err := waitForIndexes(ctx, backend); err != nil {
 			return nil, err
@@ -181,13 +198,14 @@ func newRunner(ctx context.Context, backend Backend, options RunOptions) (*runne
 	r.sourceFolders.Store(new(r.skew.buildTable(0, r.getInitialRate())))
 
 	r.ledger = newLedger(len(r.layout.folders))
+	r.getFileCount = r.ledger.getFileCount
 	if hasTarget(r.operations, targetReadFile) {
 		r.fileLocations = make([]atomic.Uint32, r.layout.generated.Parameters.ObjectCount)
 	}
 	if err := r.surveyFolders(ctx); err != nil {
 		return nil, fmt.Errorf("survey the folders: %w", err)
 	}
-	r.balancer = newBalancer(r.layout, r.activeFolders, r.ledger.getFileCount)
+	r.balancer = newBalancer(r.layout, r.activeFolders, r.getFileCount)
 	if r.scenario != nil {
 		if err := r.scenario.prepare(ctx); err != nil {
 			return nil, fmt.Errorf("prepare scenario %s: %w", options.Scenario, err)

@@ -51,18 +51,29 @@ func (w *worker) recycleEntries(entries []Entry) {
 	clear(w.entryBuffer[:min(len(entries), cap(w.entryBuffer))])
 }
 
-// executeArrival runs next until its timeout, which counts from the scheduled time.
+// executeArrival runs next until its timeout, which counts from the scheduled time, and then its immediate retries.
 func (w *worker) executeArrival(next arrival) result {
-	// The run's context is no parent: registering each operation there would contend on its mutex.
-	ctx, cancel := context.WithDeadline(context.Background(), w.start.Add(next.scheduledAt+w.options.OperationTimeout))
-	outcome, startedAt := result{err: ctx.Err()}, w.getElapsed()
-	if outcome.err == nil {
-		outcome = next.operation.execute(ctx, w, next.target)
+	startedAt := w.getElapsed()
+	outcome := w.executeCall(next, next.scheduledAt)
+	for retryCount := 0; retryCount < w.options.ImmediateRetryCount && outcome.isFailure(); retryCount++ {
+		outcome = w.executeCall(next, w.getElapsed())
 	}
-	outcome.startedAt = startedAt
+	if outcome.startedAt = startedAt; outcome.isFailure() {
+		outcome.errorCode = getErrorCode(w.backend, outcome.err)
+	}
 	w.recorder.recordResult(next, w.getElapsed(), outcome)
-	cancel()
 	return outcome
+}
+
+// executeCall runs next once, with a timeout that counts from offset.
+func (w *worker) executeCall(next arrival, offset time.Duration) result {
+	// The run's context is no parent: registering each operation there would contend on its mutex.
+	ctx, cancel := context.WithDeadline(context.Background(), w.start.Add(offset+w.options.OperationTimeout))
+	defer cancel()
+	if err := ctx.Err(); err != nil {
+		return result{err: err}
+	}
+	return next.operation.execute(ctx, w, next.target)
 }
 
 func (r *runner) getElapsed() time.Duration { return time.Since(r.start) }
@@ -122,14 +133,18 @@ func (r *runner) runOpenLoop(ctx context.Context) {
 		if r.redirectArrival != nil {
 			next = r.redirectArrival(next, offset, random)
 		}
-		if !r.ownsArrival(next) {
+		next.scheduledAt = offset
+		if r.sharing != nil && next.operation == r.operations[0] {
+			if !r.sharing.planMove(&next) {
+				continue
+			}
+		} else if !r.ownsArrival(next) {
 			continue
 		}
 		lateness, isRunning := r.waitUntil(ctx, offset)
 		if !isRunning {
 			return
 		}
-		next.scheduledAt = offset
 		pool.submitArrival(next)
 		r.recorder.recordDispatchDelay(offset, lateness)
 	}

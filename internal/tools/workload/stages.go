@@ -41,6 +41,13 @@ func (s *StageTimes) addScaled(other StageTimes, weight float64) {
 // StageHistogram maps the index of a logarithmic latency bucket to the sums of its transactions.
 type StageHistogram map[int]StageTimes
 
+func getBucketIndex(latency time.Duration, outcome result) int {
+	if outcome.isFailure() {
+		return failureBucketIndex
+	}
+	return int(stageBucketsPerDoubling * math.Log2(float64(max(1, latency))))
+}
+
 func (h StageHistogram) addBucket(index int, added StageTimes) {
 	sums := h[index]
 	sums.addScaled(added, 1)
@@ -52,11 +59,8 @@ func (h StageHistogram) addResult(scheduledAt, finishedAt time.Duration, outcome
 	if outcome.attemptCount == 0 {
 		outcome.firstReadAt, outcome.lastReadAt = finishedAt, finishedAt
 	}
-	startedAt, index := max(outcome.startedAt, scheduledAt), failureBucketIndex
-	if !outcome.isFailure() {
-		index = int(stageBucketsPerDoubling * math.Log2(float64(max(1, finishedAt-scheduledAt))))
-	}
-	h.addBucket(index, StageTimes{
+	startedAt := max(outcome.startedAt, scheduledAt)
+	h.addBucket(getBucketIndex(finishedAt-scheduledAt, outcome), StageTimes{
 		Count: 1, Queue: toMilliseconds(startedAt - scheduledAt), Read: toMilliseconds(outcome.firstReadAt - startedAt),
 		Retry: toMilliseconds(outcome.lastReadAt - outcome.firstReadAt), Commit: toMilliseconds(finishedAt - outcome.lastReadAt),
 		AttemptCount: float64(outcome.attemptCount),

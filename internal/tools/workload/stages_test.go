@@ -24,10 +24,19 @@ func TestSlowestStagesCoverOnlyTheSlowestTransactions(t *testing.T) {
 	}
 }
 
-func TestLatencyLimitFollowsTheRoundTrip(t *testing.T) {
-	for roundTrip, expected := range map[*Milliseconds]Milliseconds{nil: 25, new(Milliseconds(1.6)): 25, new(Milliseconds(2.5)): 37.5} {
-		if actual := getLatencyLimit(roundTrip); actual != expected {
-			t.Errorf("got limit %v, expected %v", actual, expected)
-		}
+func TestTracesAttributeTheSlowestTransactionsToTheirNode(t *testing.T) {
+	const unit = time.Millisecond
+	part, merged := TraceHistogram{}, TraceHistogram{}
+	for index := range uint64(99) {
+		part.addResult(3*unit, result{stages: []TracedStage{{Name: "read", NodeID: index + 1, Duration: 2 * unit}}})
+	}
+	part.addResult(100*unit, result{stages: []TracedStage{{Name: "read", NodeID: 1, Duration: 2 * unit}, {Name: "sync", NodeID: 7, Duration: 97 * unit}}})
+	merged.addHistogram(part)
+	merged.addHistogram(part)
+	if typical := merged.getMeans(0.25, 0.75).ByStage; math.Abs(float64(typical["read"])-2) > 1e-9 || math.Abs(float64(typical["generator"])-1) > 1e-9 || len(typical) != 2 {
+		t.Errorf("the middle half has the stages %v, expected read 2 and generator 1", typical)
+	}
+	if first := merged.getMeans(0.99, 1).ListNodeStages()[0]; first.Name != "sync" || first.NodeID != 7 || math.Abs(float64(first.Time)-97) > 1e-9 {
+		t.Errorf("the slowest 1%% begin with %+v, expected 97 ms of sync on node 7", first)
 	}
 }

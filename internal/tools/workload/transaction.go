@@ -40,6 +40,7 @@ func (w *worker) beginMove(source, destination, moveCount int) *folderMove {
 	m := &folderMove{worker: w, source: source, destination: destination, moveCount: moveCount}
 	m.request = FolderTransaction{
 		Source: w.layout.folders[source].prefix, Destination: w.layout.folders[destination].prefix, BuildPlan: m.buildPlan,
+		IsTraced: w.options.TraceShare > 0 && w.random.Float64() < w.options.TraceShare,
 	}
 	w.ledger.beginWrite(source)
 	w.ledger.beginWrite(destination)
@@ -49,9 +50,14 @@ func (w *worker) beginMove(source, destination, moveCount int) *folderMove {
 // beginBalancedMove is beginMove with the balancer's destination. The caller passes the outcome to
 // settleBalanced.
 func (w *worker) beginBalancedMove(drawnFolder int) *folderMove {
-	source := w.findSource(drawnFolder)
-	destination := w.balancer.reserveDestination(source, w.random.Float64() < otherTenantShare)
+	source, destination := w.chooseFolders(drawnFolder)
 	return w.beginMove(source, destination, movesPerTransaction)
+}
+
+// chooseFolders reserves destination in the balancer.
+func (w *worker) chooseFolders(drawnFolder int) (source, destination int) {
+	source = w.findSource(drawnFolder)
+	return source, w.balancer.reserveDestination(source, w.random.Float64() < otherTenantShare)
 }
 
 // findSource returns drawnFolder or, if that is depleted, a folder that is not: preferably one of
@@ -76,7 +82,7 @@ func (w *worker) findSource(drawnFolder int) int {
 // isDepleted reports whether folder has too few files for a transaction, or lacks more than a
 // quarter of its target size and more than two transactions' files.
 func (r *runner) isDepleted(folder int) bool {
-	fileCount, targetSize := r.ledger.getFileCount(folder), int(r.layout.folders[folder].targetSize)
+	fileCount, targetSize := r.getFileCount(folder), int(r.layout.folders[folder].targetSize)
 	return fileCount < movesPerTransaction || targetSize-fileCount > max(targetSize/4, 2*movesPerTransaction)
 }
 
@@ -133,7 +139,7 @@ func (m *folderMove) buildPlan(contents FolderContents) (Plan, error) {
 }
 
 func (m *folderMove) buildResult(err error) result {
-	return result{attemptCount: m.attemptCount, firstReadAt: m.firstReadAt, lastReadAt: m.lastReadAt, err: err}
+	return result{attemptCount: m.attemptCount, firstReadAt: m.firstReadAt, lastReadAt: m.lastReadAt, stages: m.request.Stages, err: err}
 }
 
 func (m *folderMove) settle(isCommitted bool, version uint64) {

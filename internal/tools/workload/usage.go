@@ -69,10 +69,12 @@ type Agent struct{ Role, Address string }
 
 // usageMonitor holds the rates of all counters in the measured interval.
 type usageMonitor struct {
-	sources  []CounterSource
-	mutex    sync.Mutex
-	rates    []CounterRate
-	problems problemLog
+	sources []CounterSource
+	mutex   sync.Mutex
+	rates   []CounterRate
+	// rateIndexes is keyed by an element of rates without its PerSecond.
+	rateIndexes map[CounterRate]int
+	problems    problemLog
 }
 
 // findCounterSources selects this process and, in the first part only, every server and host.
@@ -138,6 +140,7 @@ func (r *runner) monitorUsage(ctx context.Context) {
 	if !lifetime.Sleep(ctx, r.options.Warmup-r.getElapsed()) {
 		return
 	}
+	r.usage.rateIndexes = map[CounterRate]int{}
 	var readers sync.WaitGroup
 	defer readers.Wait()
 	for _, source := range r.usage.sources {
@@ -148,8 +151,20 @@ func (r *runner) monitorUsage(ctx context.Context) {
 			}
 			r.usage.mutex.Lock()
 			defer r.usage.mutex.Unlock()
-			r.usage.rates = append(r.usage.rates, rates...)
+			r.usage.addRates(rates)
 		})
+	}
+}
+
+// addRates sums the counters that have a name over the sources of a role, which keeps a report of many nodes small.
+func (m *usageMonitor) addRates(rates []CounterRate) {
+	for _, rate := range rates {
+		key := CounterRate{Role: rate.Role, CounterID: rate.CounterID}
+		if index, isKnown := m.rateIndexes[key]; isKnown && rate.Name != "" {
+			m.rates[index].PerSecond += rate.PerSecond
+		} else {
+			m.rateIndexes[key], m.rates = len(m.rates), append(m.rates, rate)
+		}
 	}
 }
 

@@ -106,16 +106,16 @@ func (u *MessageUsage) addRate(rate CounterRate, perCommit float64) {
 	addToEntry(&u.CountsByRole, rate.Role, perCommit)
 }
 
-func getOrInsert[T any](entries map[string]*T, key string) *T {
+func getOrInsert[Key comparable, T any](entries map[Key]*T, key Key) *T {
 	if entries[key] == nil {
 		entries[key] = new(T)
 	}
 	return entries[key]
 }
 
-func addToEntry(entries *map[string]float64, key string, value float64) {
+func addToEntry[Value ~float64 | ~int64](entries *map[string]Value, key string, value Value) {
 	if *entries == nil {
-		*entries = map[string]float64{}
+		*entries = map[string]Value{}
 	}
 	(*entries)[key] += value
 }

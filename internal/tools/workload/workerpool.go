@@ -48,7 +48,7 @@ func (p *workerPool) submitArrival(next arrival) {
 // dropOldestArrivals records a failure for each arrival that exceeds maxQueueLength or has timed out at now.
 func (p *workerPool) dropOldestArrivals(now time.Duration) {
 	for len(p.queue) > p.maxQueueLength || len(p.queue) > 0 && p.queue[0].scheduledAt+p.runner.options.OperationTimeout <= now {
-		p.runner.recorder.recordResult(p.queue[0], now, result{err: errDropped, startedAt: now})
+		p.runner.recorder.recordResult(p.queue[0], now, result{err: errDropped, errorCode: "dropped", startedAt: now})
 		p.queue = p.queue[1:]
 	}
 }

@@ -33,3 +33,24 @@ func (i *invocation) newAgentCommand() *cobra.Command {
 	command.Flags().BoolVar(&isNetworkOnly, "network-only", false, "omit the CPU counters, for hosts that share a kernel")
 	return command
 }
+
+func (i *invocation) newSampleCommand() *cobra.Command {
+	var peer string
+	command := &cobra.Command{
+		Use:   "sample",
+		Short: "Print this host's CPU, disk and network counters each second, until a signal",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) (err error) {
+			i.isValidated = true
+			var interfaceName string
+			if peer != "" {
+				if interfaceName, err = hostagent.FindRouteInterface(peer); err != nil {
+					return err
+				}
+			}
+			return hostagent.WriteSamples(command.Context(), i.stdout, interfaceName)
+		},
+	}
+	command.Flags().StringVar(&peer, "peer", "", "count only the interface that leads to `HOST` (default: all)")
+	return command
+}

@@ -33,6 +33,7 @@ func (i *invocation) newLoadCommand() *cobra.Command {
 	flags.IntVar(&options.Parameters.ObjectBytes, "object-size", namespace.DefaultObjectBytes, "`BYTES` per note")
 	flags.IntVar(&options.Parameters.ManifestBytes, "manifest-size", namespace.DefaultManifestBytes, "`BYTES` per manifest")
 	flags.IntVar(&options.Concurrency, "concurrency", 32, "transactions in flight")
+	flags.BoolVar(&options.SkipsIndexWait, "skip-index-wait", false, "return after the last write; the wait command then waits for the indexes")
 	registerPartFlag(flags, &options.Part)
 	return command
 }
@@ -46,4 +47,24 @@ func printLoadReport(output io.Writer, report *workload.LoadReport) {
 	}
 	fmt.Fprintf(output, "part %s wrote %d objects in %.1f s (%.0f/s), and waited %.1f s for the indexes\n",
 		report.Part, report.WrittenCount, report.DurationSeconds, report.ObjectsPerSecond, report.IndexWaitSeconds)
+}
+
+func (i *invocation) newWaitCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "wait",
+		Short: "Wait until the indexes cover every earlier commit and are rebalanced",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			return i.runWithBackend(command.Context(), nil, func(backend workload.Backend) error {
+				report, err := workload.WaitForIndexes(command.Context(), backend)
+				if err != nil {
+					return err
+				}
+				return i.printResult(report, true, func(output io.Writer) {
+					fmt.Fprintf(output, "half of %d partitions had caught up after %.0f s, 90%% after %.0f s and all after %.0f s; rebalanced after %.0f s\n",
+						report.PartitionCount, report.HalfSeconds, report.NinetySeconds, report.LastSeconds, report.RebalancedSeconds)
+				})
+			})
+		},
+	}
 }

@@ -69,7 +69,7 @@ func (p Program) Run(ctx context.Context, arguments []string, stdout, stderr io.
 	root.CompletionOptions.DisableDefaultCmd = true
 	root.PersistentFlags().BoolVar(&i.isJSON, "json", false, "print one JSON object")
 	p.RegisterFlags(root.PersistentFlags())
-	root.AddCommand(i.newLoadCommand(), i.newRunCommand(), i.newCapacityCommand(), i.newAuditCommand(), i.newMergeCommand(), i.newAgentCommand(), i.newNeighborCommand())
+	root.AddCommand(i.newLoadCommand(), i.newWaitCommand(), i.newRunCommand(), i.newCapacityCommand(), i.newAuditCommand(), i.newMergeCommand(), i.newAgentCommand(), i.newSampleCommand(), i.newNeighborCommand())
 	localpath.GuardCommands(root)
 	root.SetArgs(arguments)
 	root.SetOut(stdout)

@@ -39,9 +39,16 @@ func (i *invocation) newRunCommand() *cobra.Command {
 	flags.IntVar(&options.ClientCount, "clients", 0, "closed loop: number of clients, over all parts")
 	flags.DurationVar(&options.OverloadDuration, "overload-duration", options.OverloadDuration, "overload: length of the burst")
 	registerPartFlag(flags, &options.Part)
+	flags.BoolVar(&options.SharesFolders, "shared-folders", false, "every part transacts on every folder; needs --part and --start-at")
 	flags.Func("start-at", "begin the warmup at this `TIME`, in Unix seconds or RFC 3339, to align the parts; with -, print \"ready\" on standard error and read it from standard input", func(text string) (err error) {
 		if text == "-" {
-			options.ReadStartTime = func(ctx context.Context) (time.Time, error) { return i.readStartTime(ctx, command.InOrStdin()) }
+			options.ReadStartTime = func(ctx context.Context) (time.Time, error) {
+				startTime, err := i.readStartTime(ctx, command.InOrStdin())
+				if measuredFrom := startTime.Add(options.Warmup); err == nil {
+					fmt.Fprintln(i.stderr, "measuring", measuredFrom.Unix(), measuredFrom.Add(options.Duration).Unix())
+				}
+				return startTime, err
+			}
 			return nil
 		}
 		options.StartAt, err = parseTime(text)
@@ -64,6 +71,9 @@ func registerWorkloadFlags(flags *pflag.FlagSet, options *workload.RunOptions) {
 	flags.Float64Var(&options.Skew.HotTenantShare, "hot-tenant-share", options.Skew.HotTenantShare, "fraction of the transactions that go to three tenants")
 	flags.IntVar(&options.MaxInFlight, "max-in-flight", options.MaxInFlight, "open loop: limit of concurrent operations")
 	flags.DurationVar(&options.OperationTimeout, "operation-timeout", options.OperationTimeout, "an operation fails this long after its scheduled arrival")
+	flags.IntVar(&options.ImmediateRetryCount, "immediate-retries", 0, "repeat a failed operation at once, with a new timeout, up to this many times")
+	flags.DurationVar(&options.LatencyLimit, "latency-limit", options.LatencyLimit, "p99 up to which a rate is sustained")
+	flags.Float64Var(&options.TraceShare, "trace-share", 0, "fraction of the transactions whose time is attributed to stages and nodes")
 	flags.DurationVar(&options.AuditTimeout, "audit-timeout", options.AuditTimeout, "the audit fails if it takes longer")
 	flags.Func("agent", "report the host whose agent is at `ROLE=HOST:PORT`; repeat for each host (default: this machine)", func(text string) error {
 		role, address, _ := strings.Cut(text, "=")

@@ -13,16 +13,17 @@ import (
 )
 
 func printReport(output io.Writer, report *workload.Report) {
-	printSummary(output, report)
 	printTimeline(output, report.Timeline)
+	printSummary(output, report, len(report.Timeline) > 0)
 }
 
-func printSummary(output io.Writer, report *workload.Report) {
-	fmt.Fprintf(output, "mix %s, part %s, %.5g s, %d objects, object size %s, R %s, L %v ms\n\n",
-		report.Mix, report.Part, report.DurationSeconds, report.ObjectCount, formatOptional("%d bytes", report.ObjectBytes),
+func printSummary(output io.Writer, report *workload.Report, includesAllIntervals bool) {
+	fmt.Fprintf(output, "mix %s, part %s, %.5g s, %d objects, object size %s, shared folders %t, R %s, L %v ms\n\n",
+		report.Mix, report.Part, report.DurationSeconds, report.ObjectCount, formatOptional("%d bytes", report.ObjectBytes), report.SharesFolders,
 		formatOptional("%v ms", report.RoundTrip), report.LatencyLimit)
 	printOperations(output, report)
 	printStageTimes(output, report)
+	printTraces(output, report)
 	printRoles(output, report.Roles)
 	printMessages(output, report.Messages)
 	printServerStages(output, report.ServerStages)
@@ -49,6 +50,8 @@ func printSummary(output io.Writer, report *workload.Report) {
 	}
 	fmt.Fprintf(table, "sustained\t%t\n", report.IsSustained)
 	table.Flush()
+	printVerdict(output, report.Verdict, includesAllIntervals)
+	printFloor(output, report)
 	printNeighborReport(output, report.Neighbor)
 	if report.IsFolderRateCapExceeded {
 		fmt.Fprintf(output, "warning: the namespace has too few folders to keep each at %g transactions/s\n", report.FolderRateCap)
@@ -70,7 +73,7 @@ func printOperations(output io.Writer, report *workload.Report) {
 		fmt.Fprintf(table, "%s\t%.1f\t%v\t%v\t%v\t%v\t%.2f%%\t%d\t%d\t\n", name, float64(operation.AcknowledgedCount)/report.DurationSeconds,
 			operation.P50, operation.P99, operation.P999, operation.Max, 100*operation.AbortRate, operation.ShortCount, operation.FailedCount)
 		if operation.FirstError != "" {
-			firstErrors = append(firstErrors, fmt.Sprintf("first %s failure: %s", name, operation.FirstError))
+			firstErrors = append(firstErrors, fmt.Sprintf("%s failures: %s; the first: %s", name, formatCounts(operation.FailedByCode), operation.FirstError))
 		}
 	}
 	printRow("transaction", report.OperationReport)
@@ -99,13 +102,22 @@ func printTimeline(output io.Writer, timeline []workload.TimelineSecond) {
 		return
 	}
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', tabwriter.AlignRight)
-	fmt.Fprintln(table, "\nsecond\tcommitted\tfailed\tp50 ms\tp99 ms\tp99.9 ms\tmax ms\tapply lag ms\t")
+	fmt.Fprintln(table, "second\toffered\tcommitted\tfailed\tp50 ms\tp99 ms\tp99.9 ms\tmax ms\tapply lag ms\tstatus ms\t")
 	for _, second := range timeline {
-		fmt.Fprintf(table, "%d\t%d\t%d\t%s\t%s\t%s\t%s\t%s\t\n", second.Second, second.CommittedCount, second.FailedCount,
-			formatOptional("%v", second.P50), formatOptional("%v", second.P99), formatOptional("%v", second.P999),
-			formatOptional("%v", second.Max), formatOptional("%v", second.ApplyLag))
+		fmt.Fprintf(table, "%d\t%d\t%d\t%d\t%s\t%s\t%s\t%s\t%s\t%s\t  %s\n", second.Second, second.OfferedCount, second.CommittedCount, second.FailedCount,
+			formatOptional("%v", second.P50), formatOptional("%v", second.P99), formatOptional("%v", second.P999), formatOptional("%v", second.Max),
+			formatOptional("%v", second.ApplyLag), formatOptional("%v", second.StatusLatency), formatCounts(second.FailedByCode))
 	}
 	table.Flush()
+	fmt.Fprintln(output)
+}
+
+func formatCounts(counts map[string]int64) string {
+	var entries []string
+	for _, name := range slices.Sorted(maps.Keys(counts)) {
+		entries = append(entries, fmt.Sprint(name, " ", counts[name]))
+	}
+	return strings.Join(entries, ", ")
 }
 
 func printCompactTimeline(output io.Writer, timeline []workload.TimelineSecond) {
@@ -117,7 +129,7 @@ func printCompactTimeline(output io.Writer, timeline []workload.TimelineSecond) 
 		wholeMilliseconds, _, _ := strings.Cut(formatOptional("%v", second.P99), ".")
 		commitCounts, latencies = append(commitCounts, strconv.FormatInt(second.CommittedCount, 10)), append(latencies, wholeMilliseconds)
 	}
-	fmt.Fprintf(output, "commits by second: %s\np99 ms by second: %s\n", strings.Join(commitCounts, " "), strings.Join(latencies, " "))
+	fmt.Fprintf(output, "commits by second: %s\np99 ms by second: %s\n\n", strings.Join(commitCounts, " "), strings.Join(latencies, " "))
 }
 
 func formatOptional[T any](format string, value *T) string {

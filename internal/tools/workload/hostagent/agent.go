@@ -3,6 +3,7 @@ package hostagent
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net"
 	"net/http"
@@ -27,22 +28,30 @@ func ReadCounters(interfaceName string) (Counters, error) {
 	if err != nil {
 		return Counters{}, err
 	}
-	times, err := filesystem.Stat()
-	if err != nil {
-		return Counters{}, err
-	}
-	interfaces, err := filesystem.NetDev()
-	if err != nil {
-		return Counters{}, err
-	}
-	traffic, cpu := interfaces[interfaceName], times.CPUTotal
-	if interfaceName == "" {
+	cpu, coreCount, traffic, err := readTotals(filesystem, interfaceName)
+	return Counters{
+		CoreCount: coreCount, BusySeconds: cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ, StolenSeconds: cpu.Steal,
+		SentPacketCount: traffic.TxPackets, SentBytes: traffic.TxBytes,
+	}, err
+}
+
+func readTotals(filesystem procfs.FS, interfaceName string) (cpu procfs.CPUStat, coreCount int, traffic procfs.NetDevLine, err error) {
+	times, timesErr := filesystem.Stat()
+	interfaces, interfacesErr := filesystem.NetDev()
+	if traffic = interfaces[interfaceName]; interfaceName == "" {
 		traffic = interfaces.Total()
 	}
-	return Counters{
-		CoreCount: len(times.CPU), BusySeconds: cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ, StolenSeconds: cpu.Steal,
-		SentPacketCount: traffic.TxPackets, SentBytes: traffic.TxBytes,
-	}, nil
+	return times.CPUTotal, len(times.CPU), traffic, errors.Join(timesErr, interfacesErr)
+}
+
+// FindRouteInterface returns the interface through which this host reaches host. It sends no packet.
+func FindRouteInterface(host string) (string, error) {
+	connection, err := net.Dial("udp", net.JoinHostPort(host, "1"))
+	if err != nil {
+		return "", err
+	}
+	defer connection.Close()
+	return findInterfaceName(connection.LocalAddr().(*net.UDPAddr).IP)
 }
 
 // findInterfaceName returns the interface whose subnet contains address.

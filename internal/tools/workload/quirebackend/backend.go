@@ -22,6 +22,8 @@ var _ interface {
 	workload.VersionSource
 	workload.StatusSource
 	workload.Searcher
+	workload.PartitionSource
+	workload.ErrorClassifier
 } = (*Backend)(nil)
 
 // New returns a backend on client, which the caller closes.
@@ -148,7 +150,7 @@ func (b *Backend) GetStatus(ctx context.Context) (workload.ServerStatus, error) 
 	if err != nil {
 		return workload.ServerStatus{}, err
 	}
-	status := workload.ServerStatus{Version: cluster.Version}
+	status := workload.ServerStatus{Version: cluster.Version, Leader: cluster.Leader}
 	for _, node := range cluster.Nodes {
 		if node.State == "down" {
 			continue
@@ -218,6 +220,15 @@ func appendEntries(entries []workload.Entry, listing *quire.Listing) []workload.
 		entries = append(entries, workload.Entry{Key: info.Key, Checksum: workload.TruncateSHA256(info.SHA256)})
 	}
 	return entries
+}
+
+// GetErrorCode implements workload.ErrorClassifier. The client reports an expired deadline as unavailable, which is not the store's code.
+func (*Backend) GetErrorCode(err error) string {
+	failure, isQuireError := errors.AsType[*quire.Error](err)
+	if !isQuireError || failure.Code == quire.CodeUnavailable && errors.Is(err, context.DeadlineExceeded) {
+		return ""
+	}
+	return string(failure.Code)
 }
 
 func convertReadError(err error) error {

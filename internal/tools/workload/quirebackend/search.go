@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// A status call visits every builder and stripe, and every generator polls.
+	// A status call visits every builder and stripe.
 	minPollInterval          = 200 * time.Millisecond
 	pollIntervalPerPartition = 5 * time.Millisecond
 	// partitionQuietDuration exceeds the time from the end of a load to the controller's first change of
@@ -61,6 +61,23 @@ func (b *Backend) WaitForIndexes(ctx context.Context) error {
 		}
 		lifetime.Sleep(ctx, getPollInterval(status.Partitions))
 	}
+}
+
+// ListIndexPartitions implements workload.PartitionSource.
+func (b *Backend) ListIndexPartitions(ctx context.Context) ([]workload.PartitionStatus, error) {
+	status, err := b.client.GetIndexStatus(ctx)
+	if err != nil {
+		return nil, err
+	}
+	partitions := make([]workload.PartitionStatus, len(status.Partitions))
+	for index, partition := range status.Partitions {
+		partitions[index] = workload.PartitionStatus{ID: partition.ID, TextLag: workload.InfiniteLatency}
+		if partition.Path != nil && partition.Text != nil {
+			partitions[index].IndexedVersion = min(partition.Path.Through, partition.Text.Through)
+			partitions[index].TextLag = workload.Milliseconds(partition.Text.LagMs)
+		}
+	}
+	return partitions, nil
 }
 
 func getPollInterval(partitions []quire.IndexPartitionStatus) time.Duration {
