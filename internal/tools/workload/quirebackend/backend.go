@@ -107,7 +107,16 @@ func (b *Backend) TransactFolder(ctx context.Context, transaction *workload.Fold
 	if transaction.Snapshot != 0 {
 		return b.commitAtSnapshot(ctx, transaction.Snapshot, runAttempt)
 	}
-	result, err := b.client.Transact(ctx, runAttempt)
+	var options []quire.TransactOption
+	if transaction.IsTraced {
+		options = append(options, quire.WithTrace())
+	}
+	result, err := b.client.Transact(ctx, runAttempt, options...)
+	if result.Trace != nil {
+		for _, stage := range result.Trace.GetStages() {
+			transaction.Stages = append(transaction.Stages, workload.TracedStage(stage))
+		}
+	}
 	return result.Version, b.convertCommitError(err)
 }
 
