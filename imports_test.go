@@ -42,6 +42,7 @@ func TestImportRules(t *testing.T) {
 	for _, rule := range []struct{ description, importers, forbidden string }{
 		{"data packages are independent of their callers", dataPackages + "|internal/index", "internal/(gateway|cluster/controller|node|tools)"},
 		{"the commit path is independent of the indexes", dataPackages + "|internal/gateway", "internal/index"},
+		{"the Go client links only the API of OpenTelemetry", "github.com/palisade-docs/quire", "go.opentelemetry.io/otel/(sdk|exporters)|google.golang.org/grpc"},
 		{"the history checker shares no code with the system", "internal/testing/history", "internal|proto"},
 		{
 			"the release binary has no test support", "cmd/quire",

@@ -28,7 +28,7 @@ echo "-- Python"
   "${install_command[@]}" "$work_directory/python-package" dist/*.whl
   "${install_command[@]}" "$work_directory/python-git" "git+file://$repository#subdirectory=clients/python"
   diff --recursive "$work_directory"/python-{package,git}/quire
-  PYTHONPATH=$work_directory/python-package python -m unittest --quiet test_fork test_source
+  PYTHONPATH=$work_directory/python-package python -m unittest --quiet test_fork test_source test_tracing
 )
 
 echo "-- TypeScript"

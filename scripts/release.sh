@@ -37,7 +37,8 @@ archives=()
 for target in "${targets[@]}"; do
   export GOOS=${target%/*} GOARCH=${target#*/}
   staging_directory=$work_directory/staging
-  go build -trimpath -buildvcs=true -ldflags='-s -w' -o "$staging_directory/bin/" ./cmd/...
+  # Without grpcnotrace, a debug page of the OTLP exporter's gRPC keeps 25 MB of unused methods in each server.
+  go build -tags grpcnotrace -trimpath -buildvcs=true -ldflags='-s -w' -o "$staging_directory/bin/" ./cmd/...
   release=$(go version -m "$staging_directory/bin/quire" | awk '$1 == "mod" { print $3 }')
   cp -R LICENSE README.md CHANGELOG.md docs deploy examples "$staging_directory/"
   git archive HEAD 'proto/*.proto' | "$tar_command" --extract --directory "$staging_directory"

@@ -15,13 +15,17 @@ HANG_TIMEOUT_SECONDS = 60
 
 
 class MockNodeHandler(BaseHTTPRequestHandler):
-    """Commits every request. The size of every object is the source port of the connection that reads it."""
+    """Commits every request. The size of every object is the source port of the connection that reads it.
+
+    Its content type is the traceparent of that request.
+    """
 
     protocol_version = "HTTP/1.1"
 
     def do_POST(self) -> None:
         self.rfile.read(int(self.headers["Content-Length"]))
-        result = pb.GetResult(object=pb.ObjectInfo(size=self.client_address[1]))
+        info = pb.ObjectInfo(size=self.client_address[1], content_type=self.headers["traceparent"])
+        result = pb.GetResult(object=info)
         body = {
             "GetEndpoints": pb.GetEndpointsResponse(cluster_id="mock", lineage="mock"),
             "Read": pb.ReadResponse(snapshot=1, gets=[result]),

@@ -1,5 +1,6 @@
 import assert from "node:assert/strict";
 import { once } from "node:events";
+import http from "node:http";
 import net from "node:net";
 import { test } from "node:test";
 import { setImmediate, setTimeout } from "node:timers/promises";
@@ -22,4 +23,21 @@ await test("a pending write does not extend the timeout", async () => {
   transport.close();
   server.close();
   assert.match(result, /the request timed out/);
+});
+
+await test("a request carries only a well-formed traceparent", async () => {
+  const received: unknown[] = [];
+  const server = http.createServer((request, response) => {
+    received.push(request.headers.traceparent);
+    response.setHeader("Content-Type", "application/proto").end();
+  });
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  const [address, traceparent] = [`127.0.0.1:${(server.address() as net.AddressInfo).port}`, `00-${"a".repeat(32)}-${"b".repeat(16)}-01`];
+  for (const getTraceparent of [() => traceparent, () => undefined, () => `${traceparent}\n`, () => assert.fail("no span")]) {
+    const transport = new Transport("", undefined, getTraceparent);
+    await transport.sendRequest(address, StoreService.method.read, {}, { timeoutMs: 60_000, clusterId: "", lineage: "" });
+    transport.close();
+  }
+  server.close();
+  assert.deepEqual(received, [traceparent, undefined, undefined, undefined]);
 });

@@ -9,6 +9,7 @@ import (
 	"net/netip"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	oteltrace "go.opentelemetry.io/otel/trace"
 
 	"github.com/palisade-docs/quire/internal/base/clock"
 	"github.com/palisade-docs/quire/internal/base/release"
@@ -38,6 +39,8 @@ type Config struct {
 	Logger          *slog.Logger
 	// GetDroppedLogCount, if set, returns the number of lines that Logger has dropped.
 	GetDroppedLogCount func() uint64
+	// Tracer, if set, receives the spans of the clients' requests.
+	Tracer oteltrace.Tracer
 
 	// FS, Clock, Listener and Dial replace the operating system's, if set.
 	Clock    clock.Clock

@@ -164,7 +164,7 @@ func (n *Node) openDirectoryAndServe() error {
 		return err
 	}
 	n.public = publicapi.NewServer(publicapi.Config{
-		Logger: config.Logger, Metrics: n.registry, MemoryBytes: memoryBytes, InitCluster: n.member.InitCluster,
+		Logger: config.Logger, Metrics: n.registry, Tracer: config.Tracer, MemoryBytes: memoryBytes, InitCluster: n.member.InitCluster,
 	})
 	n.public.SetSupport(n.member.GetSupport)
 	n.peerServer.SetResponseAdmission(n.public.AdmitPeerCall)

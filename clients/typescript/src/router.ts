@@ -28,6 +28,8 @@ export interface ClientOptions {
   timeoutMs?: number;
   /** If false, failover is restricted to endpoints. */
   useDiscovery?: boolean;
+  /** Returns the W3C traceparent of the current span. It is called before each request. */
+  getTraceparent?: () => string | undefined;
 }
 
 /** Records whether a failed attempt to log a decision may have taken effect. */
@@ -71,12 +73,12 @@ export class Router {
   #clusterId = "";
   #lineage = "";
 
-  constructor({ endpoints, token = "", caCertificate, timeoutMs = 30_000, useDiscovery = true }: ClientOptions) {
+  constructor({ endpoints, token = "", caCertificate, timeoutMs = 30_000, useDiscovery = true, getTraceparent }: ClientOptions) {
     if (endpoints.length === 0 || !endpoints.every((seed) => /^([\w.-]+|\[[\w:.]+\]):\d{1,5}$/.test(seed))) {
       throw new QuireError("invalid_argument", `endpoints is ${JSON.stringify(endpoints)}; expected a list of HOST:PORT addresses`);
     }
     if (!(timeoutMs > 0)) throw new QuireError("invalid_argument", `timeoutMs is ${timeoutMs}; expected a positive number`);
-    this.#transport = new Transport(token, caCertificate);
+    this.#transport = new Transport(token, caCertificate, getTraceparent);
     this.#timeoutMs = timeoutMs;
     this.#useDiscovery = useDiscovery;
     this.#seeds = this.#addresses = sortByRank([...new Set(endpoints)], () => 0);

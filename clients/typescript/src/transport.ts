@@ -34,7 +34,7 @@ export class Transport {
   readonly #token: string;
   #isClosed = false;
 
-  constructor(token: string, private readonly caCertificate: string | undefined) {
+  constructor(token: string, private readonly caCertificate: string | undefined, private readonly getTraceparent?: () => string | undefined) {
     this.#token = token.trim();
     if (!/^[!-~]*$/.test(this.#token)) throw new QuireError("invalid_argument", "token has a character outside printable ASCII");
     try {
@@ -69,6 +69,8 @@ export class Transport {
     if (this.#token) headers.Authorization = `Bearer ${this.#token}`;
     if (clusterId) headers["Quire-Cluster-Id"] = clusterId;
     if (lineage) headers["Quire-Lineage"] = lineage;
+    const traceparent = this.#findTraceparent();
+    if (traceparent) headers.traceparent = traceparent;
     const url = `${this.caCertificate === undefined ? "http" : "https"}://${address}/${method.parent.typeName}/${method.name}`;
     const pool = this.#borrowPool(address);
     let failure: QuireError | undefined;
@@ -80,6 +82,15 @@ export class Transport {
       throw (failure = convertError(address, cause));
     } finally {
       this.#returnPool(address, pool, hasCode(failure, "unavailable"));
+    }
+  }
+
+  /** Ignores an exception or a malformed value, which could otherwise interrupt the resends of a commit. */
+  #findTraceparent(): string | undefined {
+    try {
+      return /^[0-9a-f-]{55}$/.exec(this.getTraceparent?.() ?? "")?.[0];
+    } catch {
+      return undefined;
     }
   }
 

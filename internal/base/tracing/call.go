@@ -48,15 +48,15 @@ func BuildRequestTrailer(ctx context.Context, trace *Trace) (trailer RequestTrai
 	return trailer, isTraced
 }
 
-// GetParent returns the caller's trace context, which is not valid if it has none.
-func (t RequestTrailer) GetParent() oteltrace.SpanContext {
+// getParent returns the caller's trace context, which is not valid if it has none.
+func (t RequestTrailer) getParent() oteltrace.SpanContext {
 	return oteltrace.NewSpanContext(oteltrace.SpanContextConfig{
 		TraceID: oteltrace.TraceID(t[:]), SpanID: oteltrace.SpanID(t[16:]), TraceFlags: oteltrace.TraceFlags(t[24]), Remote: true,
 	})
 }
 
-// NeedsReport reports whether the caller asks for the result of EncodeReport.
-func (t RequestTrailer) NeedsReport() bool { return t[25]&1 != 0 }
+// needsReport reports whether the caller asks for the result of EncodeReport.
+func (t RequestTrailer) needsReport() bool { return t[25]&1 != 0 }
 
 // EncodeReport encodes a result of Finish. The report has the Unix time of the request's start in nanoseconds, the request's
 // duration and the number of spans. Each span has its name, its node, and its start and end in nanoseconds since that time.

@@ -6,6 +6,7 @@
 //
 // Package transport carries a Trace across each call, and adds the server's spans to the caller's. An operation that serves
 // many requests records into a Group. Spans have no parents: AttributeTime divides a request's time by their intervals alone.
+// Package observer chooses the requests that a node traces for its log and for OpenTelemetry.
 //
 // Invariants:
 //   - Tracing changes no result, and fails no call.

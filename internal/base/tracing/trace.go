@@ -4,8 +4,6 @@ import (
 	"context"
 	"sync"
 	"time"
-
-	oteltrace "go.opentelemetry.io/otel/trace"
 )
 
 const (
@@ -25,8 +23,6 @@ type Span struct {
 
 // Trace collects the spans of one request. It is safe for concurrent use.
 type Trace struct {
-	// Parent is the caller's W3C trace context, or the zero value. It is set before the Trace is shared.
-	Parent    oteltrace.SpanContext
 	nodeID    uint64
 	startTime time.Time
 
@@ -43,6 +39,14 @@ type Trace struct {
 func NewTrace(nodeID uint64) *Trace {
 	now := time.Now()
 	return &Trace{nodeID: nodeID, startTime: now, lastEndTime: now}
+}
+
+// GetStartTime returns the zero time for a nil Trace.
+func (t *Trace) GetStartTime() time.Time {
+	if t == nil {
+		return time.Time{}
+	}
+	return t.startTime
 }
 
 type contextKey struct{}

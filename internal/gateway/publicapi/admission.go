@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/base/tracing/observer"
 	"github.com/palisade-docs/quire/internal/gateway"
 	"github.com/palisade-docs/quire/internal/rpc/admission"
 	"github.com/palisade-docs/quire/internal/rpc/api"
@@ -54,11 +55,13 @@ type endpoint struct {
 	maxRequestBytes int
 	isUploadPart    bool
 	shape           *messageShape
+	observedMethod  *observer.Method
 }
 
 func newEndpoint(name string, shape *messageShape) *endpoint {
 	return &endpoint{
 		name: name, rights: getRule(name).rights, maxRequestBytes: getCallLimit(name).maxRequestBytes, isUploadPart: name == api.UploadPart.GetName(), shape: shape,
+		observedMethod: describeMethod(name),
 	}
 }
 

@@ -23,8 +23,18 @@ func recordLoad[Request, Response any](
 	}
 }
 
+type admittedCallKey struct{}
+
+// Value lets a context that derives from c find it.
+func (c *admittedCall) Value(key any) any {
+	if key == (admittedCallKey{}) {
+		return c
+	}
+	return c.Reservation.Value(key)
+}
+
 func getArrivalTime(ctx context.Context) time.Time {
-	if call, isAdmitted := ctx.(*admittedCall); isAdmitted && !call.arrivalTime.IsZero() {
+	if call, isAdmitted := ctx.Value(admittedCallKey{}).(*admittedCall); isAdmitted && !call.arrivalTime.IsZero() {
 		return call.arrivalTime
 	}
 	return time.Now()

@@ -9,11 +9,13 @@ import (
 	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
+	oteltrace "go.opentelemetry.io/otel/trace"
 	"google.golang.org/protobuf/proto"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/lifetime"
 	"github.com/palisade-docs/quire/internal/base/release"
+	"github.com/palisade-docs/quire/internal/base/tracing/observer"
 	"github.com/palisade-docs/quire/internal/cluster/controller"
 	"github.com/palisade-docs/quire/internal/cluster/statistics"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
@@ -77,7 +79,10 @@ type Server struct {
 	codecs    *admission.Queue
 	scheduler *admission.Scheduler
 	endpoints map[string]*endpoint
-	tasks     *lifetime.Group
+	observer  *observer.Observer
+	// plainMethods describes the plain HTTP calls to observer.
+	plainMethods map[string]*observer.Method
+	tasks        *lifetime.Group
 }
 
 // Config holds the parameters of NewServer.
@@ -85,6 +90,8 @@ type Config struct {
 	Logger *slog.Logger
 	// Metrics may be nil.
 	Metrics prometheus.Registerer
+	// Tracer may be nil.
+	Tracer oteltrace.Tracer
 	// MemoryBytes is the node's memory, of which the budgets are fractions.
 	MemoryBytes int64
 	InitCluster func(context.Context, *quirev1.InitClusterRequest) (*quirev1.InitClusterResponse, error)
@@ -101,6 +108,7 @@ func NewServer(config Config) *Server {
 		scheduler: admission.NewScheduler(runtime.GOMAXPROCS(0)),
 		codecs:    &admission.Queue{Name: "codec slots", Capacity: admission.ComputeSlotCapacity(int64(max(1, runtime.GOMAXPROCS(0)/2)))},
 	}
+	s.observer, s.plainMethods = observer.New(config.Logger, config.Tracer), describePlainMethods()
 	s.objects = objectServer{
 		getBackend: s.getBackend, memory: s.memory, streamWindowBytes: int64(s.GetStreamWindowBytes()),
 		buffers: newMemoryQueue("transfer bytes", config.MemoryBytes/transferMemoryDivisor, maxTransferDelay),
@@ -177,7 +185,7 @@ func (s *Server) SetBackend(backend *Backend) {
 	s.tasks.StartPeriodic(latewrite.PauseCheckInterval, func(context.Context) { s.objects.estimateArrival() })
 }
 
-func (s *Server) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
+func (s *Server) routeRequest(writer http.ResponseWriter, request *http.Request) {
 	if strings.HasPrefix(request.URL.Path, PlainPathPrefix) {
 		s.objects.ServeHTTP(writer, request)
 		return
@@ -202,9 +210,9 @@ func handleMethod[Request, Response any, RequestPointer transport.MessagePointer
 ) handlerFunc[Request, Response] {
 	handler = auditHandler(s, method.GetName(), fenceHandler(s, method.GetName(), handler))
 	handler = guardHandler(s, method.GetName(), scheduleHandler(s, method.GetName(), reservePageHandler(method.GetName(), handler)))
-	method.Handle(s.framed, handler)
 	added := newEndpoint(method.GetName(), newMessageShape(any(new(Request)).(proto.Message).ProtoReflect().Descriptor()))
 	s.endpoints[added.name] = added
+	method.Handle(s.framed, observeHandler(s, added.observedMethod, handler))
 	s.mux.Handle("/"+added.name, newRPCHandler[Request, Response, ResponsePointer](s, added, handler))
 	return handler
 }

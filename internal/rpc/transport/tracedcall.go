@@ -68,17 +68,13 @@ func (c *serverConnection) readTracedRequest(reader *frameReader, header receive
 		return errcode.New(errcode.InvalidArgument, "a traced request has %d payload bytes, expected at least %d", header.payloadBytes, requestTrailerBytes)
 	}
 	header.kind, header.trailerBytes = kindRequest, requestTrailerBytes
-	return c.readRequest(tracing.NewTrace(c.server.identity.Load().nodeID).Attach(c.valueContext), reader, header)
+	return c.readRequest(tracing.NewIncomingCall(c.valueContext, c.server.identity.Load().nodeID), reader, header)
 }
 
 // removeTrailer returns the message of a traced request, and its Trace if the caller asks for a report.
 func removeTrailer(ctx context.Context, payload []byte) (message []byte, reported *tracing.Trace) {
 	messageBytes := len(payload) - requestTrailerBytes
-	trace, trailer := tracing.GetTrace(ctx), tracing.RequestTrailer(payload[messageBytes:])
-	if trace.Parent = trailer.GetParent(); trailer.NeedsReport() {
-		reported = trace
-	}
-	return payload[:messageBytes:messageBytes], reported
+	return payload[:messageBytes:messageBytes], tracing.SetTrailer(ctx, tracing.RequestTrailer(payload[messageBytes:]))
 }
 
 // queueReport must be followed by the reply of call, which flushes it.

@@ -48,21 +48,22 @@ func TestCallCarriesTraceParentOnlyToServersThatAcceptIt(t *testing.T) {
 	runWithFixture(t, func(t *testing.T, f *fixture) {
 		parent := oteltrace.NewSpanContext(oteltrace.SpanContextConfig{TraceID: oteltrace.TraceID{1, 15: 2}, SpanID: oteltrace.SpanID{3, 7: 4}, TraceFlags: 1, Remote: true})
 		var received *tracing.Trace
+		var callerSpan oteltrace.SpanContext
 		customMethod.Handle(f.server, func(ctx context.Context, request *testMessage) (*testMessage, error) {
-			received = tracing.GetTrace(ctx)
+			received, callerSpan = tracing.GetTrace(ctx), tracing.GetCallerSpan(ctx)
 			return request, nil
 		})
 		ctx := oteltrace.ContextWithSpanContext(t.Context(), parent)
 		_, err := customMethod.Call(ctx, f.peer, &testMessage{})
-		if requireNoError(t, err); received == nil || !received.Parent.Equal(parent) {
-			t.Fatalf("the handler's trace is %+v, expected the parent %+v", received, parent)
+		if requireNoError(t, err); received != nil || !callerSpan.Equal(parent) {
+			t.Fatalf("the handler has the trace %+v and the caller's span %+v, expected only the span %+v", received, callerSpan, parent)
 		}
 
 		f.peer.connections[LaneRead].Load().acceptsTracing = false
 		trace := tracing.NewTrace(0)
 		_, err = customMethod.Call(trace.Attach(ctx), f.peer, &testMessage{})
 		requireNoError(t, err)
-		if spans := trace.Finish("caller"); received != nil || len(spans) != 2 || spans[0].Name != "test.Custom:call" || spans[0].NodeID != 7 {
+		if spans := trace.Finish("caller"); received != nil || callerSpan.IsValid() || len(spans) != 2 || spans[0].Name != "test.Custom:call" || spans[0].NodeID != 7 {
 			t.Errorf("a server without tracing got the trace %+v, and the caller has %v; expected only the call", received, spans)
 		}
 	})

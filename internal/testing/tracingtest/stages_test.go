@@ -29,12 +29,13 @@ type fixture struct {
 	syncDelays map[string]*atomic.Int64
 }
 
-func startFixture(t *testing.T) *fixture {
+func startFixture(t *testing.T, configureNode func(*node.Config)) *fixture {
 	roles := []string{"voter", "voter", "voter", "gateway", "gateway", "gateway", "storage", "storage", "storage"}
 	f := &fixture{syncDelays: map[string]*atomic.Int64{"voter": {}, "gateway": {}, "storage": {}}}
 	f.cluster = testcluster.Start(t, testcluster.Options{
 		NodeCount: len(roles), Seed: 1, LogLevel: slog.LevelError,
 		ConfigureNode: func(index int, config *node.Config) {
+			configureNode(config)
 			config.Role, config.FS = roles[index], errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
 				if extension := path.Ext(operation.Path); operation.Kind == errorfs.OpFileSyncData && (extension == ".wal" || extension == ".spare") {
 					time.Sleep(time.Duration(f.syncDelays[roles[index]].Load()))
@@ -88,7 +89,7 @@ func findLongestStage(stages []quire.Stage) quire.Stage {
 func TestLongestStageNamesTheDelay(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const delay = 30 * time.Millisecond
-		f := startFixture(t)
+		f := startFixture(t, func(*node.Config) {})
 		checkStage := func(stages []quire.Stage, expectedName string, isOnNode bool) {
 			t.Helper()
 			t.Log(stages)

@@ -17,6 +17,7 @@ import (
 	"github.com/palisade-docs/quire/internal/base/heapsize"
 	"github.com/palisade-docs/quire/internal/base/lifetime"
 	"github.com/palisade-docs/quire/internal/base/logging"
+	"github.com/palisade-docs/quire/internal/base/tracing/otlp"
 	"github.com/palisade-docs/quire/internal/cluster/membership"
 	"github.com/palisade-docs/quire/internal/cluster/placement"
 	"github.com/palisade-docs/quire/internal/node"
@@ -81,6 +82,9 @@ func (inv *invocation) runServer(ctx context.Context, flags serverFlags) error {
 	}
 	defer log.Close()
 	config.Logger, config.GetDroppedLogCount = log.GetLogger(), log.GetDroppedCount
+	tracer, stopTracer := otlp.StartTracer("quire", config.Logger)
+	defer stopTracer()
+	config.Tracer = tracer
 	if flags.processorLimit > 0 {
 		runtime.GOMAXPROCS(flags.processorLimit)
 	}

@@ -23,6 +23,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/smithy-go"
 	"github.com/cockroachdb/pebble/v2/vfs"
+	oteltrace "go.opentelemetry.io/otel/trace"
 
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
@@ -54,6 +55,8 @@ type fixture struct {
 	commits *commitdelay.Listener
 	// support, if an option sets it, is that of the node.
 	support release.Support
+	// nodeTracer may be nil.
+	nodeTracer oteltrace.Tracer
 }
 
 func withBaseClusterVersion(f *fixture) {
@@ -80,7 +83,7 @@ func startFixtureWithSettings(t *testing.T, settings quire.InitOptions, options 
 	for _, option := range options {
 		option(f)
 	}
-	nodeConfig := node.Config{DataDirectory: "/data", FS: f.fileSystem, Listener: f.listenOnLoopback(), Support: f.support}
+	nodeConfig := node.Config{DataDirectory: "/data", FS: f.fileSystem, Listener: f.listenOnLoopback(), Support: f.support, Tracer: f.nodeTracer}
 	f.config.Cluster.Endpoints = []string{nodeConfig.Listener.Addr().String()}
 	if f.commits != nil {
 		f.commits.Listener, nodeConfig.Listener = nodeConfig.Listener, f.commits

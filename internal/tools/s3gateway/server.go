@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/versity/versitygw/s3api/middlewares"
+	oteltrace "go.opentelemetry.io/otel/trace"
 
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/base/lifetime"
@@ -58,11 +59,14 @@ type Config struct {
 	OpenFileLimit int64
 	// Logger receives internal errors. The default discards them.
 	Logger *slog.Logger
+	// Tracer, if set, receives a span for each request.
+	Tracer oteltrace.Tracer
 }
 
 // Server is an S3 gateway.
 type Server struct {
 	logger            *slog.Logger
+	tracer            oteltrace.Tracer
 	heartbeatInterval time.Duration
 	uploadExpiry      time.Duration
 	stallThreshold    time.Duration
@@ -117,6 +121,7 @@ func Connect(ctx context.Context, config Config) (*Server, error) {
 		shouldMigrateBuckets: config.ShouldMigrateBuckets,
 
 		logger:            logger,
+		tracer:            config.Tracer,
 		heartbeatInterval: cmp.Or(config.HeartbeatInterval, defaultHeartbeatInterval),
 		uploadExpiry:      cmp.Or(config.UploadExpiry, DefaultUploadExpiry),
 		stallThreshold:    cmp.Or(config.StallThreshold, latewrite.DefaultStallThreshold),
@@ -184,6 +189,7 @@ func (s *Server) serveRequest(ctx context.Context, writer http.ResponseWriter, s
 		writer.WriteHeader(http.StatusContinue)
 	}
 	r := newRequest(ctx, s, writer, source)
+	defer r.startSpan(source)()
 	defer r.resources.releaseAll()
 	r.prepareResponse()
 	if r.writeResponse() != nil {

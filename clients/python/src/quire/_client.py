@@ -39,13 +39,15 @@ class Client:
         ca_certificate: str | None = None,
         timeout: float = 30.0,
         use_discovery: bool = True,
+        get_traceparent: Callable[[], str | None] | None = None,
     ) -> None:
         """Connect to any of endpoints, each HOST:PORT.
 
         ca_certificate is PEM text, and enables TLS. timeout limits the resends of each request, in seconds.
         Without use_discovery, failover is restricted to endpoints.
+        get_traceparent returns the W3C traceparent of the current span, and is called before each request.
         """
-        self._transport = Transport(token, ca_certificate)
+        self._transport = Transport(token, ca_certificate, get_traceparent)
         try:
             self._router = Router(self._transport, endpoints, timeout, use_discovery)
         except BaseException:

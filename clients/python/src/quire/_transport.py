@@ -1,8 +1,10 @@
 """Single unary calls of the Connect protocol."""
 
+import contextlib
 import os
 import re
 import ssl
+from collections.abc import Callable
 from typing import TypeVar
 
 import httpx
@@ -52,12 +54,15 @@ def create_tls_context(ca_certificate: str | None) -> ssl.SSLContext:
 class Transport:
     """Credentials, and the connection pools of each process."""
 
-    def __init__(self, token: str, ca_certificate: str | None) -> None:
+    def __init__(
+        self, token: str, ca_certificate: str | None, get_traceparent: Callable[[], str | None] | None = None
+    ) -> None:
         token = token.strip()
         if not re.fullmatch(r"[!-~]*", token):
             raise QuireError("invalid_argument", "token has a character outside printable ASCII")
         self._headers = HEADERS | ({"Authorization": f"Bearer {token}"} if token else {})
         self._ca_certificate = ca_certificate
+        self._get_traceparent = get_traceparent
         self._scheme = "http" if ca_certificate is None else "https"
         # A forked process neither uses nor closes an inherited pool: the parent reads from its sockets, and its locks
         # may have been held at the fork. The reference prevents finalizers from closing reused file descriptors.
@@ -78,10 +83,19 @@ class Transport:
             self._pools_by_pid.setdefault(pid, ConnectionPools(create_tls_context(self._ca_certificate)))
         return self._pools_by_pid[pid]
 
+    def _find_traceparent(self) -> str | None:
+        """Ignore an exception or a malformed value, which could otherwise interrupt the resends of a commit."""
+        with contextlib.suppress(Exception):
+            if self._get_traceparent and (match := re.fullmatch(r"[0-9a-f-]{55}", self._get_traceparent() or "")):
+                return match[0]
+        return None
+
     def send_request(
         self, address: str, request: Message, response_type: type[Response], timeout: float, headers: dict[str, str]
     ) -> Response:
         """Fail after timeout seconds in which no byte has been sent or received."""
+        if traceparent := self._find_traceparent():
+            headers = headers | {"traceparent": traceparent}
         with self._get_pools().borrow_pool(address) as pool:
             return self._post_request(pool, address, request, response_type, timeout, self._headers | headers)
 

@@ -15,6 +15,7 @@ import (
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/base/heapsize"
 	"github.com/palisade-docs/quire/internal/base/logging"
+	"github.com/palisade-docs/quire/internal/base/tracing/otlp"
 	"github.com/palisade-docs/quire/internal/tools/clientflags"
 	"github.com/palisade-docs/quire/internal/tools/localpath"
 	"github.com/palisade-docs/quire/internal/tools/s3gateway"
@@ -105,6 +106,9 @@ func (o *options) runGateway(ctx context.Context, logger *slog.Logger) error {
 		}
 		config.TLS = &tls.Config{Certificates: []tls.Certificate{certificate}, MinVersion: tls.VersionTLS12}
 	}
+	tracer, stopTracer := otlp.StartTracer("quire-s3", logger)
+	defer stopTracer()
+	config.Tracer = tracer
 	for {
 		err := serveCluster(ctx, config, address)
 		replacement, isReplaced := errors.AsType[*s3gateway.ClusterReplacedError](err)
