@@ -189,7 +189,7 @@ func (r *BodyReader) prefetchPieces() {
 		length := min(pieceBytes-r.nextOffset%pieceBytes, r.endOffset-r.nextOffset)
 		request := &quirev1.ReadBodyRequest{Snapshot: r.Version, Key: r.storedKey, Offset: uint64(r.nextOffset), Length: uint64(length)}
 		request.IgnoresRestore, request.HistorySnapshot = r.session.client.ignoresRestores.Load() || api.IsRestoreIgnored(ctx), r.session.historySnapshot
-		if r.storedKey == "" {
+		if request.ReadTicket = r.session.readTicket; r.storedKey == "" {
 			request.Snapshot, request.UploadHandle = 0, r.uploadHandle
 		}
 		options := &routing.Options{Gateway: r.session.gateway, HedgeDelay: routing.TransferHedgeDelay, Progress: r.progress}

@@ -169,8 +169,8 @@ type TxOption func(*Tx)
 // The outcome is kept without a time limit.
 func WithID(id string) TxOption { return func(tx *Tx) { tx.setCallerID(id) } }
 
-// AtSnapshot makes the transaction read at version instead of a fresh snapshot. It continues that snapshot: within the read
-// window, it also reads the objects that were erased or purged since. SnapshotAt and ReadAt refuse those.
+// AtSnapshot makes the transaction read at version instead of a fresh snapshot. A read of an object that was erased
+// or purged before the transaction's first read fails with ErrSnapshotTooOld, unless its context is from Snapshot.ShareWith.
 func AtSnapshot(version Version) TxOption { return func(tx *Tx) { tx.setSnapshot(version) } }
 
 // TransactOption modifies Transact.

@@ -1,6 +1,7 @@
 package quire
 
 import (
+	"bytes"
 	"context"
 	"crypto/sha256"
 	"errors"
@@ -25,6 +26,10 @@ type session struct {
 	version Version
 	// historySnapshot is that of the session's requests. The first read may replace it.
 	historySnapshot Version
+	// isVersionStated is set if the caller of a transaction chose version, which may then be old.
+	isVersionStated bool
+	// readTicket exempts the session's reads from the purges after its first response.
+	readTicket []byte
 	// currentTime is a time before which version was not superseded, or zero if none is known.
 	currentTime time.Time
 	// isVerified is set once a node has accepted version.
@@ -49,9 +54,14 @@ type session struct {
 func (s *session) sendRead(ctx context.Context, request *quirev1.ReadRequest) (*readResponse, error) {
 	if version := api.GetHistorySnapshot(ctx); s.historySnapshot == 0 && version != api.FreshHistorySnapshot {
 		s.historySnapshot = version
+	} else if s.historySnapshot == 0 && !s.isVersionStated {
+		// A turn or an abort may have supplied a fresh version.
+		s.historySnapshot = s.version
 	}
 	request.Snapshot, request.IgnoresRestore = s.version, s.client.ignoresRestores.Load() || api.IsRestoreIgnored(ctx)
-	request.ReadOnly, request.HistorySnapshot = s.reads == nil, s.historySnapshot
+	if request.ReadOnly, request.HistorySnapshot, request.ReadTicket = s.reads == nil, s.historySnapshot, s.readTicket; s.version != 0 && s.readTicket == nil {
+		request.ReadTicket = api.GetReadTicket(ctx)
+	}
 	if s.reads != nil {
 		s.gateway = s.client.router.PickTransactionGateway(s.gateway, routing.KindRead)
 	} else if s.gateway == nil {
@@ -74,6 +84,9 @@ func (s *session) sendRead(ctx context.Context, request *quirev1.ReadRequest) (*
 		s.client.versions.observeVersion(s.version, requestTime)
 	} else if s.historySnapshot == api.FreshHistorySnapshot && response.HistorySnapshot != 0 {
 		s.historySnapshot = response.HistorySnapshot
+	}
+	if len(response.ReadTicket) > 0 && !bytes.Equal(s.readTicket, response.ReadTicket) {
+		s.readTicket = bytes.Clone(response.ReadTicket)
 	}
 	s.gateway, s.isVerified = options.Gateway, true
 	return decodeReadResponse(response)

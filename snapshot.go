@@ -102,7 +102,7 @@ func (c *Client) openSnapshot(ctx context.Context, version Version, options []Sn
 		// Other pins may cover a part of prefix. Scans and bodies in that part then pin their own ranges.
 		snapshot.template.pin.releaseReference()
 		snapshot.template.pin = nil
-		err = (&session{client: c, version: version}).verifyVersion(ctx)
+		err = (&session{client: c, version: version, readTicket: snapshot.template.readTicket}).verifyVersion(ctx)
 	}
 	if err != nil {
 		_ = snapshot.Close()
@@ -113,6 +113,12 @@ func (c *Client) openSnapshot(ctx context.Context, version Version, options []Sn
 
 // Version returns the version at which s reads.
 func (s *Snapshot) Version() Version { return s.template.version }
+
+// ShareWith returns a context in which SnapshotAt, ReadAt and transactions with AtSnapshot ignore the erasures and purges
+// that s ignores. A Snapshot from that context does so for its own version, also after s is closed.
+func (s *Snapshot) ShareWith(ctx context.Context) context.Context {
+	return api.WithReadTicket(api.WithHistorySnapshot(ctx, s.template.historySnapshot), s.template.readTicket)
+}
 
 // Close releases the snapshot. The scans and body readers that are open continue to work.
 func (s *Snapshot) Close() error {

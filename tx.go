@@ -79,7 +79,7 @@ func (t *Tx) setSnapshot(version Version) {
 	case previous != 0 && previous != version:
 		t.recordError(newError(CodeInvalidArgument, "the transaction's id and options name two snapshots, %d and %d", previous, version))
 	}
-	t.session.version = version
+	t.session.version, t.session.isVersionStated = version, true
 }
 
 func validateTransactionID(id string) error {

@@ -28,8 +28,8 @@ type VersionScan struct {
 
 // ScanVersions yields the retained writes and the current objects of a key or prefix, in key order and then newest first.
 // Unlike ListVersions, it follows no move, and yields the erased writes of a key that also has others.
-// Unless one retention covers all the keys, it fails with ErrSnapshotTooOld. So it does at a key that was overwritten
-// after the snapshot, once a purge or an expiry has removed the replaced object.
+// Unless one retention covers all the keys, it fails with ErrSnapshotTooOld. So it does if a purge or an expiry after
+// the snapshot may have removed an object of the remaining keys.
 func (c *Client) ScanVersions(ctx context.Context, scan VersionScan) iter.Seq2[ObjectVersion, error] {
 	const maxPageLimit, pageGrowthFactor = 1000, 8
 	return func(yield func(ObjectVersion, error) bool) {

@@ -106,6 +106,7 @@ Figures and names of tests here are history, taken at the commit that added them
 - [Ordering garbage collection against commits](leases.md)
 - [Collecting chunks](garbage-collection.md)
 - [Retained history](retained-history.md)
+- [Read tickets: who may read below a purge](read-tickets.md)
 - [Sorted runs for history](history-runs.md)
 - [Fewer disk writes for history](history-writes.md)
 - [A batched revert only creates keys](batched-revert.md)

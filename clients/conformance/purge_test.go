@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
 )
 
 func (s scenario) purgePrefix(t *testing.T) {
@@ -28,7 +29,8 @@ func testPurgeOfPastVersion(t *testing.T, s scenario) {
 // A pinned snapshot stays readable after a later purge has left the read window.
 func testPurgeDuringPinnedSnapshot(t *testing.T, s scenario) {
 	s.cluster = s.shortWindowCluster
-	d, version := connectDriver(t, s.language, s.config), s.putObject(t, s.prefix+"a", "old")
+	d := connectDriver(t, s.language, s.config)
+	s.putObject(t, s.prefix+"a", "old")
 	// Python and TypeScript pin only within one listing or download, which a pause step cannot interrupt.
 	pinned, err := s.rootClient.Snapshot(t.Context())
 	requireNoError(t, err)
@@ -36,11 +38,12 @@ func testPurgeDuringPinnedSnapshot(t *testing.T, s scenario) {
 	result := d.runCommand(s.newSnapshotReads(0, "get ~/a", "pause", "list ~/", "download ~/a").withPauseHandler(func() {
 		s.putObject(t, s.prefix+"a", "new")
 		s.purgePrefix(t)
-		// A read without history_snapshot fails once the read floor has passed the purge.
+		// The pin covers no hidden key, so its read fails once the read floor has passed the purge.
+		afterPurge := s.putObject(t, s.prefix+"later", "")
 		waitUntil(t, func() error {
 			s.putObject(t, s.prefix+"later", "")
-			if _, err := s.rootClient.Begin(quire.AtSnapshot(version)).Get(t.Context(), s.prefix+"a"); !errors.Is(err, quire.ErrSnapshotTooOld) {
-				return errors.Join(fmt.Errorf("the read at version %d did not fail with snapshot_too_old", version), err)
+			if _, err := s.rootClient.ReadAt(t.Context(), afterPurge, quire.Reads{Stats: []string{keyspace.RetentionChangeKey}}); !errors.Is(err, quire.ErrSnapshotTooOld) {
+				return errors.Join(fmt.Errorf("the read at version %d did not fail with snapshot_too_old", afterPurge), err)
 			}
 			return nil
 		})

@@ -131,11 +131,18 @@ func testPageAboveNodeMemory(t *testing.T, s scenario) {
 // The interceptor answers as release 0.5.0 does, which returns a purged object for the read window.
 func testNodeOfPreviousRelease(t *testing.T, s scenario) {
 	support := release.Support{Release: "v0.5.0", Min: release.BaseClusterVersion, Max: release.BaseClusterVersion}
+	opened, err := s.rootClient.Snapshot(t.Context())
+	requireNoError(t, err)
+	defer opened.Close()
 	node := s.startInterceptor(t, support, func(_ context.Context, request proto.Message, forward func() (proto.Message, error)) (proto.Message, error) {
 		if read, isRead := request.(*quirev1.ReadRequest); isRead {
-			read.HistorySnapshot = 0
+			read.HistorySnapshot, read.ReadTicket = 0, api.GetReadTicket(opened.ShareWith(t.Context()))
 		}
-		return forward()
+		response, err := forward()
+		if read, isRead := response.(*quirev1.ReadResponse); isRead && err == nil {
+			read.HistorySnapshot, read.ReadTicket = 0, nil
+		}
+		return response, err
 	})
 	config, version := s.buildPlaintextConfig(node.address), s.putObject(t, s.prefix+"a", "old")
 	requireValues(t, connectDriver(t, s.language, config).runCommand(s.newTransaction("get ~/a", "list ~/", "put ~/a new")), "old", s.prefix+"a")

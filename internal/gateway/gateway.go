@@ -50,6 +50,8 @@ type Gateway struct {
 	queues
 	sealer *descriptorSealer
 	probe  quorumProbe
+	// purgeLease is that of the last read round of ChoosePurgeVersion, or nil.
+	purgeLease atomic.Pointer[purgeLease]
 
 	quotas      *quota.Enforcer
 	tokenScopes atomic.Pointer[tokenScopes]

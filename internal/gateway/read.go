@@ -41,10 +41,15 @@ func (g *Gateway) Read(ctx context.Context, request *quirev1.ReadRequest) (*quir
 	if err := reserveReadMemory(ctx, request); err != nil {
 		return nil, err
 	}
+	read := g.readWithoutTurn
 	if canTakeTurn(ctx, request) {
-		return g.readInTurn(ctx, request)
+		read = g.readInTurn
 	}
-	return g.readWithoutTurn(ctx, request)
+	response, err := read(ctx, request)
+	if err == nil && request.Snapshot == 0 {
+		response.ReadTicket = g.issueTicket(response.Snapshot)
+	}
+	return response, err
 }
 
 // readWithoutTurn performs request at its snapshot, or at a fresh one for 0.
@@ -62,14 +67,14 @@ func (g *Gateway) readWithoutTurn(ctx context.Context, request *quirev1.ReadRequ
 	if err != nil {
 		return nil, err
 	}
-	ctx, historySnapshot, err := g.scopeHistory(ctx, snapshot, request.HistorySnapshot)
+	scope, err := g.chooseHistoryScope(ctx, request, snapshot)
 	if err != nil {
 		return nil, err
 	}
-	response, err := g.readAtSnapshot(ctx, request, snapshot, isLocal, false)
+	response, err := g.readAtSnapshot(g.applyHistoryScope(ctx, snapshot, scope), request, snapshot, isLocal, false)
 	if err == nil && request.Snapshot != 0 {
 		// The request's snapshot may be an alias.
-		response.Snapshot, response.HistorySnapshot = request.Snapshot, historySnapshot
+		response.Snapshot, response.HistorySnapshot, response.ReadTicket = request.Snapshot, scope.Snapshot, g.issueTicket(scope.PurgeVersion)
 	}
 	return response, err
 }
@@ -356,12 +361,12 @@ func (g *Gateway) ReadBody(ctx context.Context, request *quirev1.ReadBodyRequest
 	if err != nil {
 		return nil, err
 	}
-	scopedContext, _, err := g.scopeHistory(ctx, snapshot, request.HistorySnapshot)
+	scope, err := g.chooseHistoryScope(ctx, request, snapshot)
 	if err != nil {
 		return nil, err
 	}
 	memory := &memoryMeter{ctx: ctx, key: request.Key}
-	entries, err := g.shards.getEntries(scopedContext, snapshot, []string{request.Key}, memory.chargeAllocatedBytes)
+	entries, err := g.shards.getEntries(g.applyHistoryScope(ctx, snapshot, scope), snapshot, []string{request.Key}, memory.chargeAllocatedBytes)
 	if err != nil {
 		return nil, err
 	}
@@ -384,5 +389,6 @@ func (g *Gateway) ReadBody(ctx context.Context, request *quirev1.ReadBodyRequest
 	}
 	return &quirev1.ReadBodyResponse{
 		Snapshot: snapshot, Object: new(objectInfo).fill(entries[0], &descriptor), Data: data, Crc32C: codec.ComputeChecksum(data),
+		ReadTicket: g.issueTicket(scope.PurgeVersion),
 	}, nil
 }

@@ -3,6 +3,7 @@ package gateway
 import (
 	"context"
 
+	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/ordering/sequencer"
 	"github.com/palisade-docs/quire/internal/rpc/api"
 	"github.com/palisade-docs/quire/internal/rpc/transport"
@@ -10,7 +11,10 @@ import (
 )
 
 // snapshotPrerequisite gives the reads of a batch the fresh snapshot of one round.
-type snapshotPrerequisite struct{ round sequencer.ReadRound }
+type snapshotPrerequisite struct {
+	gateway *Gateway
+	round   sequencer.ReadRound
+}
 
 // BeginBatchedRead selects the fresh read-only reads of local shards, which rarely block once they have their snapshot.
 // Their round begins after this call.
@@ -23,7 +27,7 @@ func (g *Gateway) BeginBatchedRead(request *quirev1.ReadRequest) (_ transport.Pr
 	if _, hasRecentRound := g.shards.writes.GetThrough(); !hasRecentRound {
 		return nil, false
 	}
-	return snapshotPrerequisite{g.config.Sequencer.BeginReadVersion()}, true
+	return snapshotPrerequisite{g, g.config.Sequencer.BeginReadVersion()}, true
 }
 
 func (p snapshotPrerequisite) WaitUntilDone(ctx context.Context) bool {
@@ -32,5 +36,8 @@ func (p snapshotPrerequisite) WaitUntilDone(ctx context.Context) bool {
 }
 
 func (p snapshotPrerequisite) CompleteRequest(request transport.Message) {
-	request.(*quirev1.ReadRequest).Snapshot, _ = p.round.WaitForVersion(context.Background())
+	read := request.(*quirev1.ReadRequest)
+	read.Snapshot, _ = p.round.WaitForVersion(context.Background())
+	// The snapshot is fresh, so no later erasure or purge applies.
+	read.HistorySnapshot, read.ReadTicket = keyspace.InitialVersion, p.gateway.issueTicket(read.Snapshot)
 }

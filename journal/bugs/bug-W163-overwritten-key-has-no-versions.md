@@ -10,8 +10,8 @@
 **Fix.** If the first page of `ListVersions` has no write, the gateway reads the key at its snapshot, which also works with replicas of 0.5.0.
 A scan fails with `snapshot_too_old` at such a key, unless the key is absent now or its next write created it. The S3 gateway answers that with 503.
 
-**Still open.** A scan omits a key that was deleted and purged after its snapshot (`TestKnownIssueScanOmitsAKeyThatIsDeletedAndPurgedAfterItsSnapshot`), as it omits every other purged write.
-Once the rows are swept, nothing shows that the key existed, so only the first rejected option is complete. It was not built.
+**The remainder, fixed in 0.7.0.** A scan omitted a key that was deleted and purged after its snapshot. Once the rows are swept, nothing shows that the key existed, so the first rejected option is now built for the scan's remaining range.
+The replica first applies every acknowledged purge. A purge of an unwritten prefix ends no scan. `TestScanOfVersionsFailsIfALaterPurgeOverlapsItsRemainder` checks it before and after the sweep.
 
 **Rejected.** Refusing every scan below the horizon: any purge in a bucket would end its running listings. Returning the replaced object in a scan: a scan may state an old snapshot, and would list purged objects.
 

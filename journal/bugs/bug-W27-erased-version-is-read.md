@@ -16,7 +16,9 @@ read has a second version, `history_snapshot`, through which erasures and purges
 | A raw `Read` or `ReadBody` without the field | A fresh version |
 | A client of 0.5.0, `AtSnapshot` | Purges below the read floor. Erasures apply only below the pins |
 
-**Still open.** The last row reads an erased object while the read window or a pin keeps its version. Refusing it would fail every long listing, and every 0.5.0 backup,
+**Closed in 0.7.0** by [read tickets](../read-tickets.md), which replace the last two rows and the guesses below. `TestRawReadBelowAPurgeNeedsAnEarlierTicket` and `TestEveryNodeRefusesAPurgedObjectAtOnce` show it.
+
+**Open in 0.6.0.** The last row reads an erased object while the read window or a pin keeps its version. Refusing it would fail every long listing, and every 0.5.0 backup,
 of a suspended bucket, and the server cannot tell such a reader from a new one: both send the same bytes. The Python and TypeScript clients are recognized by the
 binary Connect protocol together with `Quire-Lineage`, so a raw caller with both is treated like them.
 

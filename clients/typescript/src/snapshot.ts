@@ -61,6 +61,8 @@ export class Snapshot {
   #version: bigint;
   /** Erasures and purges apply through this version, which the first read fixes. */
   #historySnapshot: bigint;
+  /** Proves that the snapshot was open before a later purge. */
+  #readTicket: Uint8Array | undefined;
   /** When an iteration needs a pin. A given version may be about to expire. */
   #pinTime = 0;
 
@@ -135,12 +137,15 @@ export class Snapshot {
 
   async #sendRead(request: Pick<MessageInitShape<typeof ReadRequestSchema>, "gets" | "lists">): Promise<ReadResponse> {
     const [snapshot, requestTime] = [this.#version, performance.now()];
-    const response = await this.#router.sendRequest(StoreService.method.read, { ...request, snapshot, historySnapshot: this.#historySnapshot });
+    const response = await this.#router.sendRequest(StoreService.method.read, { ...request, snapshot, historySnapshot: this.#historySnapshot, readTicket: this.#readTicket });
     if (!this.#version) [this.#version, this.#pinTime] = [response.snapshot, requestTime + Math.min(PIN_DELAY_MS, Number(response.readWindowMs) / 6)];
     this.#historySnapshot ||= this.#version;
     if (this.#historySnapshot === FRESH_HISTORY_SNAPSHOT) this.#historySnapshot = response.historySnapshot;
     // A concurrent first read may have fixed another version.
-    return snapshot !== 0n || response.snapshot === this.#version ? response : this.#sendRead(request);
+    if (snapshot === 0n && response.snapshot !== this.#version) return this.#sendRead(request);
+    // The field is a view of the whole response.
+    this.#readTicket = Uint8Array.from(response.readTicket);
+    return response;
   }
 
   async #readKey(key: string, withBody: boolean): Promise<StoredObject | undefined> {
@@ -155,7 +160,8 @@ export class Snapshot {
     if (size > CHUNK_BYTES) pin.keepVersion(this.#version, this.#historySnapshot, this.#pinTime);
     try {
       for (let offset = 0n; offset < size; ) {
-        const { data } = await this.#router.sendRequest(StoreService.method.readBody, { snapshot: this.#version, historySnapshot: this.#historySnapshot, key, offset });
+        const request = { snapshot: this.#version, historySnapshot: this.#historySnapshot, readTicket: this.#readTicket, key, offset };
+        const { data } = await this.#router.sendRequest(StoreService.method.readBody, request);
         digest.update(data);
         offset += BigInt(data.length);
         if (data.length === 0 || (offset >= size && !digest.digest().equals(sha256))) {

@@ -39,6 +39,9 @@ func isSafeToIgnore(message protoreflect.Message, field protoreflect.FieldDescri
 		"quire.v1.ExportHistoryRequest.ignores_restore", "quire.v1.ImportHistoryRequest.replays_inheritance":
 		// These waive checks that release 0.5.0 lacks.
 		return true
+	case "quire.v1.ReadRequest.read_ticket", "quire.v1.ReadBodyRequest.read_ticket":
+		// Only a cluster without such a node issues one.
+		return true
 	case "quire.v1.CommitRequest.held_lease":
 		// It only widens the lease of the next attempt.
 		return true

@@ -45,6 +45,8 @@ func TestEveryNewRequestFieldHasACompatibilityDecision(t *testing.T) {
 		"quire.v1.PurgeHistoryRequest.allow_whole_store":    false,
 		"quire.v1.ReadBodyRequest.history_snapshot":         true, // Reads of past versions.
 		"quire.v1.ReadRequest.history_snapshot":             true, // Reads of past versions.
+		"quire.v1.ReadBodyRequest.read_ticket":              false,
+		"quire.v1.ReadRequest.read_ticket":                  false,
 		"quire.v1.SetRestoreFenceRequest.snapshot":          true, // Restores.
 		"quire.v1.SetRestoreFenceRequest.successors":        true, // Restores.
 	}

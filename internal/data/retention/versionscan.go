@@ -58,17 +58,17 @@ func (r Reader) scanVersions(keyRange keyspace.Range, through keyspace.Version, 
 		}
 		result.Events, byteCount = append(result.Events, step.Events...), byteCount+step.SizeVT()
 	}
-	_, err := r.Table.findCoverage(keyRange, r.NowMs)
+	// After a purge or a sweep above through, nothing shows which keys existed then, unless the only key has a write.
+	covered, err := r.Table.findCoverage(keyRange, r.NowMs)
+	if err == nil && through < covered.Version && (keyRange != GetKeyRange(keyRange.Start) || len(result.Events) == 0) {
+		return nil, covered.newVersionError(through)
+	}
 	return result, err
 }
 
-// checkOmittedKey takes a key without a retained write at or below through. It returns SnapshotTooOld if key may have
-// existed at every version since through, so that only a purge or an expiry has removed its object at through.
+// checkOmittedKey takes a key without a retained write at or below through. It returns SnapshotTooOld if key had an
+// object at through, which has expired since.
 func (r Reader) checkOmittedKey(key string, through keyspace.Version) error {
-	live := []object.Entry{{Key: key}}
-	if err := r.Store.Get(r.AppliedVersion, live); err != nil || !live[0].Exists() {
-		return err
-	}
 	endTimeMs, wasAbsent := uint64(math.MaxUint64), false
 	err := r.visitRows(store.RowSelection{Range: GetKeyRange(key), After: through, Through: r.AppliedVersion}, func(_ string, first *row) string {
 		endTimeMs, wasAbsent = first.timeMs, !first.previous.Exists()

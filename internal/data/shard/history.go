@@ -61,17 +61,18 @@ func (h *historyServer) checkRows(state *rangeState, keyRange keyspace.Range) er
 	return nil
 }
 
-// readRange is Replica.readStore for the rows and the live keys of keyRange. The erasures and purges after
-// historySnapshot apply only once that is below the read floor, since their descriptors and chunks may then be gone.
-func (h *historyServer) readRange(keyRange keyspace.Range, historySnapshot keyspace.Version, read func(retention.Reader) error) (refusal error) {
+// readRange is Replica.readStore for the rows and the live keys of keyRange. The erasures and purges outside
+// scope apply only once its version is below the read floor, since their descriptors and chunks may then be gone.
+func (h *historyServer) readRange(keyRange keyspace.Range, scope HistoryScope, read func(retention.Reader) error) (refusal error) {
 	r := h.replica
 	nowMs, isCurrent := h.readClockMs()
 	reader := retention.Reader{Store: r.store, Rows: r.store.GetRows(), Table: &r.retentions, AppliedVersion: r.progress.getApplied(), NowMs: nowMs}
-	if historySnapshot >= r.env.View.GetState().GetReadFloor(keyRange) {
-		reader.HistorySnapshot = historySnapshot
-		if r.keepsPinnedPurges() && historySnapshot >= r.ranges.Load().floors.GetMax(keyRange) {
-			reader.PurgeSnapshot = historySnapshot
-		}
+	readFloor := r.env.View.GetState().GetReadFloor(keyRange)
+	if scope.Snapshot >= readFloor {
+		reader.HistorySnapshot = scope.Snapshot
+	}
+	if purgeVersion := max(scope.Snapshot, scope.PurgeVersion); r.keepsPinnedPurges() && purgeVersion >= max(readFloor, r.ranges.Load().floors.GetMax(keyRange)) {
+		reader.PurgeSnapshot = purgeVersion
 	}
 	err := r.readStore(
 		func(state *rangeState) error {
@@ -79,7 +80,7 @@ func (h *historyServer) readRange(keyRange keyspace.Range, historySnapshot keysp
 				return errcode.New(errcode.Unavailable, "node %d is too far behind the log to serve history", r.env.NodeID)
 			} else if reader.PurgeSnapshot != 0 && state.floors.GetMax(keyRange) > reader.PurgeSnapshot {
 				// A sweep may have erased purged rows during the read. The retry applies every purge.
-				return errcode.New(errcode.Unavailable, "the read floor of node %d has passed history snapshot %d", r.env.NodeID, historySnapshot)
+				return errcode.New(errcode.Unavailable, "the read floor of node %d has passed history snapshot %d", r.env.NodeID, reader.PurgeSnapshot)
 			}
 			return h.checkRows(state, keyRange)
 		},
@@ -102,7 +103,7 @@ func (h *historyServer) retryBelowFloor(liveErr error, keyRange keyspace.Range, 
 	if !h.mayRetain(liveErr) {
 		return liveErr
 	}
-	if err := h.readRange(keyRange, scope.Snapshot, read); !errors.Is(err, retention.ErrNoRetention) {
+	if err := h.readRange(keyRange, scope, read); !errors.Is(err, retention.ErrNoRetention) {
 		return err
 	}
 	return liveErr
@@ -137,8 +138,8 @@ func (h *historyServer) handleQuery(ctx context.Context, query *retentionpb.Quer
 	if scanned.IsEmpty() {
 		return nil, r.newNotHeldError(keyRange)
 	}
-	historySnapshot := max(query.Through, query.HistorySnapshot)
-	if err := r.admitRead(ctx, historySnapshot); err != nil {
+	scope := HistoryScope{Snapshot: max(query.Through, query.HistorySnapshot), PurgeVersion: query.PurgeVersion}
+	if err := r.admitRead(ctx, scope.getRequiredVersion(query.Through)); err != nil {
 		return nil, err
 	}
 	ticket, err := r.acquireScanSlot(ctx, scanned.Start)
@@ -146,7 +147,7 @@ func (h *historyServer) handleQuery(ctx context.Context, query *retentionpb.Quer
 		return nil, err
 	}
 	defer r.scanSlots.Release(ticket)
-	err = h.readRange(scanned, historySnapshot, func(reader retention.Reader) (err error) {
+	err = h.readRange(scanned, scope, func(reader retention.Reader) (err error) {
 		result, err = reader.RunQuery(scanned, query)
 		return err
 	})

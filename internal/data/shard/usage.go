@@ -93,7 +93,7 @@ func (r *Replica) handleSumUsage(ctx context.Context, request *shardpb.UsageRequ
 	if !request.IsHistory {
 		usage, nextStart, err = r.sumObjects(request.Version, held)
 	} else if r.retentions.HasRules() {
-		err = r.retained.readRange(held, request.Version, func(reader retention.Reader) (err error) {
+		err = r.retained.readRange(held, HistoryScope{Snapshot: request.Version}, func(reader retention.Reader) (err error) {
 			usage.Bytes, nextStart, err = reader.SumHistoryBytes(held, request.Version)
 			return err
 		})

@@ -33,7 +33,7 @@ func (s *Service) ExportHistory(ctx context.Context, request *quirev1.ExportHist
 	if err != nil || len(table.Rules) == 0 && len(request.Start) == 0 {
 		return &quirev1.ExportHistoryResponse{}, err
 	}
-	result, err := s.shards.QueryHistory(ctx, &retentionpb.Query{
+	result, err := s.queryHistory(ctx, &retentionpb.Query{
 		Range: topology.EncodeRange(keyRange), Through: request.Version, Kind: &retentionpb.Query_ExportsAfter{ExportsAfter: request.StartVersion},
 	})
 	if err != nil {

@@ -32,7 +32,7 @@ func (s *Service) ListChanges(ctx context.Context, request *quirev1.ListChangesR
 	}
 	query := newChangesQuery(keyRange, after, snapshot)
 	if request.Snapshot != 0 && len(request.Start) == 0 {
-		// A first page is a new read, so it applies the erasures and purges after request.Snapshot.
+		// A first page is a new read, so it applies the erasures after request.Snapshot.
 		if query.HistorySnapshot, err = s.gateway.ChooseSnapshot(ctx, 0); err != nil {
 			return nil, err
 		}
@@ -41,7 +41,7 @@ func (s *Service) ListChanges(ctx context.Context, request *quirev1.ListChangesR
 		query.Kind = &retentionpb.Query_ListsDeletes{ListsDeletes: true}
 		return s.listDeletes(ctx, query)
 	}
-	result, err := s.shards.QueryHistory(ctx, query)
+	result, err := s.queryHistory(ctx, query)
 	if err != nil {
 		return nil, err
 	}
@@ -66,7 +66,7 @@ func (s *Service) ListChanges(ctx context.Context, request *quirev1.ListChangesR
 }
 
 func (s *Service) listDeletes(ctx context.Context, query *retentionpb.Query) (*quirev1.ListChangesResponse, error) {
-	result, err := s.shards.QueryHistory(ctx, query)
+	result, err := s.queryHistory(ctx, query)
 	if err != nil {
 		return nil, err
 	}
@@ -103,7 +103,7 @@ func newChangesQuery(keyRange keyspace.Range, after, through keyspace.Version) *
 }
 
 func (s *Service) queryChanges(ctx context.Context, keyRange keyspace.Range, after, through keyspace.Version) (*retentionpb.Result, error) {
-	return s.shards.QueryHistory(ctx, newChangesQuery(keyRange, after, through))
+	return s.queryHistory(ctx, newChangesQuery(keyRange, after, through))
 }
 
 // findOrigin returns the other key that the object of change had at version, or "".

@@ -7,8 +7,10 @@ import (
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/base/lifetime"
 	"github.com/palisade-docs/quire/internal/data/retention"
 	"github.com/palisade-docs/quire/internal/data/retention/retentionpb"
+	"github.com/palisade-docs/quire/internal/gateway"
 	"github.com/palisade-docs/quire/internal/ordering/certifier"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
@@ -103,8 +105,12 @@ func (s *Service) PurgeHistory(ctx context.Context, request *quirev1.PurgeHistor
 	if err != nil {
 		return nil, err
 	}
+	acknowledgementTime := time.Now().Add(gateway.PurgeAcknowledgementDelay)
 	if err := s.deleteOrphanedUploads(ctx, request.GetPrefix()); err != nil {
 		return nil, errcode.New(errcode.OutcomeUnknown, "the history is purged, but unfinished S3 uploads may remain, so purge again: %s", errcode.From(err).Message)
+	}
+	if !lifetime.Sleep(ctx, time.Until(acknowledgementTime)) {
+		return nil, ctx.Err()
 	}
 	return response, nil
 }

@@ -45,6 +45,14 @@ func (s *Service) hasRuleMarkers() bool {
 	return topology.GetClusterVersion(s.view.GetState().Map.ClusterMap) >= release.ClusterVersion6
 }
 
+// queryHistory makes the replica apply every acknowledged purge, also above query.Through.
+func (s *Service) queryHistory(ctx context.Context, query *retentionpb.Query) (_ *retentionpb.Result, err error) {
+	if query.PurgeVersion, err = s.gateway.ChoosePurgeVersion(ctx); err != nil {
+		return nil, err
+	}
+	return s.shards.QueryHistory(ctx, query)
+}
+
 func validateKey(key string) error {
 	return cmp.Or(keyspace.ValidateKey(key), keyspace.ValidateVisibility(key))
 }

@@ -30,7 +30,7 @@ func (s *Service) ScanVersions(ctx context.Context, request *quirev1.ScanVersion
 	if err != nil || keyRange.IsEmpty() {
 		return &quirev1.ScanVersionsResponse{Snapshot: snapshot}, err
 	}
-	result, err := s.shards.QueryHistory(ctx, &retentionpb.Query{Range: topology.EncodeRange(keyRange), Through: snapshot, Kind: &retentionpb.Query_VersionScan{VersionScan: scan}})
+	result, err := s.queryHistory(ctx, &retentionpb.Query{Range: topology.EncodeRange(keyRange), Through: snapshot, Kind: &retentionpb.Query_VersionScan{VersionScan: scan}})
 	if err != nil {
 		return nil, err
 	}

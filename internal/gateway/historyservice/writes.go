@@ -31,13 +31,7 @@ func (s *Service) ListWrites(ctx context.Context, request *quirev1.ListWritesReq
 		return response, nil
 	}
 	query := &retentionpb.Query{Range: topology.EncodeRange(keyRange), Through: through, Kind: &retentionpb.Query_WriteScan{WriteScan: scan}}
-	if request.Through != 0 {
-		// A replica that has applied only through may lack an acknowledged purge.
-		if query.HistorySnapshot, err = s.gateway.ChooseSnapshot(ctx, 0); err != nil {
-			return nil, err
-		}
-	}
-	result, err := s.shards.QueryHistory(ctx, query)
+	result, err := s.queryHistory(ctx, query)
 	if err != nil {
 		return nil, err
 	}

@@ -48,7 +48,7 @@ func (o *objectServer) resolveDeclaredType(ctx context.Context, response *quirev
 			ctx, cancel = context.WithTimeout(ctx, optionalETagTimeout)
 			defer cancel()
 		}
-		read, err := callWithRetry(ctx, o.readBody, &quirev1.ReadBodyRequest{Snapshot: response.Snapshot, Key: object.Key, Length: headBytes})
+		read, err := callWithRetry(ctx, o.readBody, &quirev1.ReadBodyRequest{Snapshot: response.Snapshot, ReadTicket: response.ReadTicket, Key: object.Key, Length: headBytes})
 		if err != nil {
 			return nil, err
 		}

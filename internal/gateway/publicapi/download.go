@@ -12,7 +12,6 @@ import (
 
 	"github.com/palisade-docs/quire/internal/base/contenttype"
 	"github.com/palisade-docs/quire/internal/base/errcode"
-	"github.com/palisade-docs/quire/internal/rpc/api"
 	"github.com/palisade-docs/quire/internal/rpc/latewrite"
 	"github.com/palisade-docs/quire/internal/rpc/slowlink"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
@@ -35,8 +34,6 @@ func (o *objectServer) getObject(writer http.ResponseWriter, request *http.Reque
 	read := &quirev1.ReadRequest{ReadOnly: true, Gets: []*quirev1.Get{{Key: key, WithBody: isGet && rangeHeader == "" && expected.ifNoneMatch == nil}}}
 	if read.Snapshot, err = o.resolveSnapshotParameter(request.Context(), key, query); err != nil {
 		return err
-	} else if read.Snapshot != 0 {
-		read.HistorySnapshot = api.FreshHistorySnapshot
 	}
 	response, err := o.read(request.Context(), read)
 	if err != nil {
@@ -140,7 +137,7 @@ func (w *bodyWriter) writeData(data []byte) error {
 // streamBody writes the selected range while it fetches the next chunks.
 func (o *objectServer) streamBody(ctx context.Context, body *bodyWriter, read *quirev1.ReadResponse, isFresh bool) error {
 	snapshot, historySnapshot := read.Snapshot, cmp.Or(read.HistorySnapshot, read.Snapshot)
-	chunks := &chunkPrefetcher{server: o, object: body.object, snapshot: snapshot, historySnapshot: historySnapshot, unfetched: body.selected}
+	chunks := &chunkPrefetcher{server: o, object: body.object, snapshot: snapshot, historySnapshot: historySnapshot, readTicket: read.ReadTicket, unfetched: body.selected}
 	// A snapshot of unknown age may expire between two fetches.
 	isUrgent := !isFresh && uint64(chunks.getNextLength()) < body.selected.end-body.selected.start
 	releasePin, err := o.holdPin(ctx, body.object.Key, snapshot, historySnapshot, isUrgent)

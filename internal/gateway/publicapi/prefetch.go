@@ -28,6 +28,7 @@ type chunkPrefetcher struct {
 	server                    *objectServer
 	object                    *quirev1.ObjectInfo
 	snapshot, historySnapshot uint64
+	readTicket                []byte
 	unfetched                 byteRange
 	pending                   []*fetchedChunk
 }
@@ -70,7 +71,9 @@ func (p *chunkPrefetcher) getNextLength() int64 {
 
 // startFetch reads as many bytes as ticket holds.
 func (p *chunkPrefetcher) startFetch(ctx context.Context, ticket admission.Ticket) {
-	request := &quirev1.ReadBodyRequest{Snapshot: p.snapshot, HistorySnapshot: p.historySnapshot, Key: p.object.Key, Offset: p.unfetched.start, Length: uint64(ticket.GetCost())}
+	request := &quirev1.ReadBodyRequest{
+		Snapshot: p.snapshot, HistorySnapshot: p.historySnapshot, ReadTicket: p.readTicket, Key: p.object.Key, Offset: p.unfetched.start, Length: uint64(ticket.GetCost()),
+	}
 	chunk := &fetchedChunk{ticket: ticket, done: make(chan struct{})}
 	p.pending, p.unfetched.start = append(p.pending, chunk), request.Offset+request.Length
 	go func() {

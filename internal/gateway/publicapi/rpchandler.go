@@ -67,15 +67,12 @@ func newRPCHandler[Request, Response any, ResponsePointer transport.MessagePoint
 		if err := call.decodeMessage(any(request).(proto.Message)); err != nil {
 			return nil, err
 		}
-		isFresh := s.openSnapshots.setDefaultHistorySnapshot(ctx, request, call.body)
 		if watch, isWatch := any(request).(*quirev1.WatchRequest); isWatch && watch.IncludesHidden && watch.Prefix == "" {
 			return nil, errcode.New(errcode.InvalidArgument, "includes_hidden needs the Go client, since hidden keys are not UTF-8 and no gRPC or JSON string can hold them; omit it")
 		}
 		response, err := handler(ctx, request)
 		if err != nil {
 			return nil, err
-		} else if isFresh {
-			s.openSnapshots.recordUse(ctx, getSnapshot(response), true)
 		}
 		if call.body.hasEnvelope {
 			trimGRPCResponse(request, response)

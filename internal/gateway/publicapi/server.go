@@ -65,7 +65,6 @@ type IndexAdmin interface {
 
 // Server is the http.Handler of the public API.
 type Server struct {
-	openSnapshots openSnapshots
 	// longPolls has no goroutines. Its context ends the watches over HTTP.
 	longPolls *lifetime.Group
 

@@ -58,7 +58,7 @@ func (s *UsageService) GetUsage(ctx context.Context, request *quirev1.GetUsageRe
 		if latestVersion, err = s.gateway.ChooseSnapshot(ctx, 0); err != nil {
 			return nil, err
 		}
-		// Within the read window, the sums ignore the purges after version.
+		// Within the read window, the sums ignore the erasures after version.
 		listing := shard.ListOptions{Range: keyspace.NewPrefixRange(request.Prefix), Prefix: request.Prefix}
 		if err := s.shards.CheckListing(shard.WithHistoryScope(ctx, shard.HistoryScope{Snapshot: latestVersion}), version, listing); err != nil {
 			return nil, err

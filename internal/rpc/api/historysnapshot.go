@@ -11,7 +11,7 @@ const FreshHistorySnapshot = math.MaxUint64
 type historySnapshotKey struct{}
 
 // WithHistorySnapshot returns a context in which the Go client's SnapshotAt, ReadAt and transactions with
-// AtSnapshot ignore the erasures and purges after version while a pin keeps that version.
+// AtSnapshot ignore the erasures after version while a pin keeps that version.
 func WithHistorySnapshot(ctx context.Context, version uint64) context.Context {
 	return context.WithValue(ctx, historySnapshotKey{}, version)
 }
@@ -22,4 +22,17 @@ func GetHistorySnapshot(ctx context.Context) uint64 {
 		return version
 	}
 	return FreshHistorySnapshot
+}
+
+type readTicketKey struct{}
+
+// WithReadTicket returns a context in which the Go client's reads at a stated version begin with ticket as their read_ticket.
+func WithReadTicket(ctx context.Context, ticket []byte) context.Context {
+	return context.WithValue(ctx, readTicketKey{}, ticket)
+}
+
+// GetReadTicket returns the argument of WithReadTicket, or nil.
+func GetReadTicket(ctx context.Context) []byte {
+	ticket, _ := ctx.Value(readTicketKey{}).([]byte)
+	return ticket
 }

@@ -23,6 +23,16 @@ type defect struct {
 
 var defects = []defect{
 	{
+		"accept_forged_read_ticket",
+		"gateway/historyscope.go", "!slices.ContainsFunc(g.sealer.getKeys(), isSealedBy)", "slices.ContainsFunc([]sealKey{}, isSealedBy)",
+		"gateway/publicapi", "TestRawReadBelowAPurgeNeedsAnEarlierTicket", `expected 400`,
+	},
+	{
+		"acknowledge_purge_within_lease",
+		"gateway/historyscope.go", "purgeLeaseDuration * 6 / 5", "0",
+		"testing/retentiontest", "TestEveryNodeRefusesAPurgedObjectAtOnce", `expected`,
+	},
+	{
 		"acknowledge_before_bundle_sync",
 		"data/blob/batchstore.go", "err = s.log.Sync()", "_ = s.log",
 		"testing/faulttest", "TestPowerLossAtAcknowledgement/^1_of_1$", `no successful read|did not reach the expected status`,

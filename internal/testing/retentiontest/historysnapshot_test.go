@@ -255,17 +255,6 @@ func TestAuditThroughAnEarlierVersionListsNoPurgedWrite(t *testing.T) {
 	})
 }
 
-func TestTransactionAtARecentSnapshotOutlastsAPurge(t *testing.T) {
-	runFixture(t, 1, func(f *fixture) {
-		version := f.putText("t/a", "old")
-		f.putText("t/a", "new")
-		requireValue(f.client.Purge(f.Context(), "t/"))
-		if listing, err := f.client.Begin(quire.AtSnapshot(version)).List(f.Context(), "t/"); err != nil || len(listing.Entries) != 1 || listing.Entries[0].Version != version {
-			f.Fatalf("the listing is %+v (error %v), expected the object of version %d", listing, err, version)
-		}
-	})
-}
-
 func TestUsageBeforeAPurgeIsRefusedInTheReadWindow(t *testing.T) {
 	runFixture(t, 1, func(f *fixture) {
 		f.putText("t/kept/a", "kept")

@@ -4,22 +4,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/base/release"
 	"github.com/palisade-docs/quire/internal/testing/knownissue"
 )
-
-func TestKnownIssueReadWithoutAHistorySnapshotSeesAnErasedObject(t *testing.T) {
-	knownissue.ExpectFailure(t, "the erased object is readable")
-	runFixture(t, 1, func(f *fixture) {
-		f.enableVersioning("b/", time.Hour)
-		erased := f.putText("b/a", "erased")
-		f.replaceVersion(erased, "new")
-		if _, err := f.client.Begin(quire.AtSnapshot(erased)).Get(f.Context(), "b/a"); err == nil {
-			f.Fatal("the erased object is readable")
-		}
-	})
-}
 
 func TestKnownIssuePurgeEndsAReadOfARetainedVersionBeforeTheUpgradeIsFinalized(t *testing.T) {
 	knownissue.ExpectFailure(t, "precedes the purge")
@@ -57,23 +44,6 @@ func TestKnownIssueRetentionOfAVersionedBucketKeepsEarlierHistoryForItsLifecycle
 		if found, err := f.readTree(f.client, "b/", version); err == nil {
 			f.Fatalf("the version has the objects %q, expected its expiry after 5 minutes", found)
 		}
-	})
-}
-
-func TestKnownIssueScanOmitsAKeyThatIsDeletedAndPurgedAfterItsSnapshot(t *testing.T) {
-	knownissue.ExpectFailure(t, "expected b/deleted or a refusal")
-	runFixture(t, 1, func(f *fixture) {
-		f.setRetention("b/", time.Hour)
-		snapshot := f.putText("b/deleted", "purged")
-		requireValue(f.client.Delete(f.Context(), "b/deleted"))
-		requireValue(f.client.Purge(f.Context(), "b/"))
-		for _, err := range f.client.ScanVersions(f.Context(), quire.VersionScan{Prefix: "b/", Snapshot: snapshot}) {
-			if err != nil {
-				f.requireError(err, quire.ErrSnapshotTooOld, "")
-			}
-			return
-		}
-		f.Fatal("the scan is empty, expected b/deleted or a refusal")
 	})
 }
 

@@ -51,12 +51,15 @@ func TestScanBeforeAPurgeOmitsNoKeyThatAlwaysExisted(t *testing.T) {
 		f.putText("b/kept/created", "1")
 		// The second iteration follows the sweep of the purged rows.
 		for range 2 {
-			var lastErr error
-			for _, err := range f.client.ScanVersions(f.Context(), quire.VersionScan{Prefix: "b/", Snapshot: snapshot}) {
-				lastErr = err
+			for _, scan := range []quire.VersionScan{{Prefix: "b/"}, {Prefix: "b/kept/"}, {Key: "b/kept/deleted"}} {
+				var lastErr error
+				scan.Snapshot = snapshot
+				for _, err := range f.client.ScanVersions(f.Context(), scan) {
+					lastErr = err
+				}
+				f.requireError(lastErr, quire.ErrSnapshotTooOld, `"b/"`)
 			}
-			f.requireError(lastErr, quire.ErrSnapshotTooOld, `"b/"`)
-			f.requireScan(quire.VersionScan{Prefix: "b/kept/", Snapshot: snapshot}, "b/kept/u=1")
+			f.requireScan(quire.VersionScan{Key: "b/kept/unchanged", Snapshot: snapshot}, "b/kept/u=1")
 			f.requireScan(quire.VersionScan{Prefix: "b/"}, "b/kept/c=1", "b/kept/u=1", "b/overwr=2")
 			f.passReadWindow()
 			time.Sleep(5 * time.Minute)

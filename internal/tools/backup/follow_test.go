@@ -388,3 +388,25 @@ func FuzzDecodeSegment(f *testing.F) {
 		}
 	})
 }
+
+func TestPurgeOfUnsavedBodiesLeavesNoGapInTheLog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source, files, firstVersion := createSmallBackup(t)
+		running := startFollower(t, source, newOptions(files.fs))
+		// The later pins take over the ticket of the first.
+		for range 3 {
+			requireNoError(t, discardResult(source.Put(t.Context(), "clock", nil)))
+			time.Sleep(repinInterval)
+		}
+		// The writer pauses after this segment.
+		requireNoError(t, discardResult(source.Put(t.Context(), "clock", nil)))
+		time.Sleep(segmentInterval / 10)
+		for _, body := range []string{"purged", "current"} {
+			requireNoError(t, discardResult(source.Put(t.Context(), "tenant/a", []byte(body))))
+		}
+		requireNoError(t, discardResult(source.Purge(t.Context(), "tenant/")))
+		running.waitUntilCurrent()
+		requireRestoredCopy(t, files.fs, source)
+		requireVersions(t, files.fs, firstVersion)
+	})
+}

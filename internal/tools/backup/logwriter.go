@@ -175,9 +175,17 @@ func (l *logWriter) pinVersion(ctx context.Context, version quire.Version) {
 	if l.pin != nil && l.pin.Version() == version {
 		return
 	}
-	if pin, err := l.client.SnapshotAt(api.WithHistorySnapshot(ctx, version), version); err == nil {
+	if pin, err := l.client.SnapshotAt(api.WithHistorySnapshot(l.sharePin(ctx), version), version); err == nil {
 		l.replacePin(pin)
 	}
+}
+
+// sharePin returns a context whose reads ignore the purges since the first pin, which would otherwise end the log.
+func (l *logWriter) sharePin(ctx context.Context) context.Context {
+	if l.pin == nil {
+		return ctx
+	}
+	return l.pin.ShareWith(ctx)
 }
 
 func (l *logWriter) replacePin(pin *quire.Snapshot) {
@@ -213,7 +221,7 @@ func (l *logWriter) saveSegment(ctx context.Context, events []quire.WatchEvent) 
 		return err
 	}
 	content.outages = listOutages(ctx, l.client, l.lastCommitTimeMs, content.commits)
-	if content.parts, err = l.saveLogBodies(ctx, name, content.commits); err != nil {
+	if content.parts, err = l.saveLogBodies(l.sharePin(ctx), name, content.commits); err != nil {
 		return err
 	}
 	payload, err := compressData(content.encodeSegment(name))

@@ -11,7 +11,6 @@ import (
 
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
-	"github.com/palisade-docs/quire/internal/rpc/api"
 )
 
 // writer saves the objects of one snapshot.
@@ -28,7 +27,7 @@ type writer struct {
 
 func (w *writer) saveObjects(ctx context.Context, client *quire.Client) error {
 	// The pin of w.snapshot covers no hidden key.
-	recordSnapshot, err := client.SnapshotAt(api.WithHistorySnapshot(ctx, w.snapshot.Version()), w.snapshot.Version(), quire.PinOnlyPrefix(keyspace.HiddenPrefix))
+	recordSnapshot, err := client.SnapshotAt(w.snapshot.ShareWith(ctx), w.snapshot.Version(), quire.PinOnlyPrefix(keyspace.HiddenPrefix))
 	if err != nil {
 		return err
 	}

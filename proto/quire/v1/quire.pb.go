@@ -282,11 +282,14 @@ type ReadRequest struct {
 	IgnoresRestore bool `protobuf:"varint,70,opt,name=ignores_restore,json=ignoresRestore,proto3" json:"ignores_restore,omitempty"`
 	// The read begins no transaction, so it need not wait while many commits are in progress.
 	ReadOnly bool `protobuf:"varint,80,opt,name=read_only,json=readOnly,proto3" json:"read_only,omitempty"`
-	// The read fails for an object that was erased or purged after `snapshot` and through this version. The maximum
-	// value takes a fresh one, and so does 0 over HTTP and gRPC. To continue an open snapshot, repeat its version here.
+	// The read fails for an S3 version that was erased after `snapshot` and through this version. 0 stands for that of
+	// read_ticket. Without a ticket it takes a fresh one, as the maximum value does.
 	HistorySnapshot uint64 `protobuf:"varint,81,opt,name=history_snapshot,json=historySnapshot,proto3" json:"history_snapshot,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// From an earlier response. The read ignores the purges after that response, while the read window or a pin keeps the
+	// version of that time. Without a valid ticket, it fails if any purge after `snapshot` overlaps it, and needs a leader.
+	ReadTicket    []byte `protobuf:"bytes,82,opt,name=read_ticket,json=readTicket,proto3" json:"read_ticket,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadRequest) Reset() {
@@ -408,6 +411,13 @@ func (x *ReadRequest) GetHistorySnapshot() uint64 {
 		return x.HistorySnapshot
 	}
 	return 0
+}
+
+func (x *ReadRequest) GetReadTicket() []byte {
+	if x != nil {
+		return x.ReadTicket
+	}
+	return nil
 }
 
 type Get struct {
@@ -568,8 +578,10 @@ type ReadResponse struct {
 	ReadWindowMs uint64 `protobuf:"varint,15,opt,name=read_window_ms,json=readWindowMs,proto3" json:"read_window_ms,omitempty"`
 	// The version that the request's history_snapshot stands for.
 	HistorySnapshot uint64 `protobuf:"varint,81,opt,name=history_snapshot,json=historySnapshot,proto3" json:"history_snapshot,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// For further reads at this snapshot, through any node. Empty before `quire cluster finalize-upgrade` to release 0.7.0.
+	ReadTicket    []byte `protobuf:"bytes,82,opt,name=read_ticket,json=readTicket,proto3" json:"read_ticket,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadResponse) Reset() {
@@ -684,6 +696,13 @@ func (x *ReadResponse) GetHistorySnapshot() uint64 {
 		return x.HistorySnapshot
 	}
 	return 0
+}
+
+func (x *ReadResponse) GetReadTicket() []byte {
+	if x != nil {
+		return x.ReadTicket
+	}
+	return nil
 }
 
 type GetResult struct {
@@ -894,6 +913,7 @@ type ReadBodyRequest struct {
 	IgnoresRestore bool `protobuf:"varint,70,opt,name=ignores_restore,json=ignoresRestore,proto3" json:"ignores_restore,omitempty"`
 	// As in ReadRequest.
 	HistorySnapshot uint64 `protobuf:"varint,81,opt,name=history_snapshot,json=historySnapshot,proto3" json:"history_snapshot,omitempty"`
+	ReadTicket      []byte `protobuf:"bytes,82,opt,name=read_ticket,json=readTicket,proto3" json:"read_ticket,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -977,6 +997,13 @@ func (x *ReadBodyRequest) GetHistorySnapshot() uint64 {
 	return 0
 }
 
+func (x *ReadBodyRequest) GetReadTicket() []byte {
+	if x != nil {
+		return x.ReadTicket
+	}
+	return nil
+}
+
 type ReadBodyResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Snapshot uint64                 `protobuf:"varint,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
@@ -984,7 +1011,9 @@ type ReadBodyResponse struct {
 	// Shorter than requested only at the end of the body.
 	Data []byte `protobuf:"bytes,3,opt,name=data,proto3" json:"data,omitempty"`
 	// CRC-32C of data.
-	Crc32C        uint32 `protobuf:"fixed32,4,opt,name=crc32c,proto3" json:"crc32c,omitempty"`
+	Crc32C uint32 `protobuf:"fixed32,4,opt,name=crc32c,proto3" json:"crc32c,omitempty"`
+	// As in ReadResponse.
+	ReadTicket    []byte `protobuf:"bytes,82,opt,name=read_ticket,json=readTicket,proto3" json:"read_ticket,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1045,6 +1074,13 @@ func (x *ReadBodyResponse) GetCrc32C() uint32 {
 		return x.Crc32C
 	}
 	return 0
+}
+
+func (x *ReadBodyResponse) GetReadTicket() []byte {
+	if x != nil {
+		return x.ReadTicket
+	}
+	return nil
 }
 
 type UploadPartRequest struct {
@@ -6202,7 +6238,7 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\x15content_type_declared\x18\t \x01(\bR\x13contentTypeDeclared\x1a;\n" +
 	"\rMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xc2\x03\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xe3\x03\n" +
 	"\vReadRequest\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x12!\n" +
 	"\x04gets\x18\x02 \x03(\v2\r.quire.v1.GetR\x04gets\x12$\n" +
@@ -6222,7 +6258,9 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	" \x01(\aR\x06turnId\x12'\n" +
 	"\x0fignores_restore\x18F \x01(\bR\x0eignoresRestore\x12\x1b\n" +
 	"\tread_only\x18P \x01(\bR\breadOnly\x12)\n" +
-	"\x10history_snapshot\x18Q \x01(\x04R\x0fhistorySnapshot\"4\n" +
+	"\x10history_snapshot\x18Q \x01(\x04R\x0fhistorySnapshot\x12\x1f\n" +
+	"\vread_ticket\x18R \x01(\fR\n" +
+	"readTicket\"4\n" +
 	"\x03Get\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1b\n" +
 	"\twith_body\x18\x02 \x01(\bR\bwithBody\"\x8c\x01\n" +
@@ -6233,7 +6271,7 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12\x16\n" +
 	"\x06packed\x18\n" +
 	" \x01(\bR\x06packedJ\x04\b\x05\x10\x06J\x04\b\t\x10\n" +
-	"\"\xc6\x03\n" +
+	"\"\xe7\x03\n" +
 	"\fReadResponse\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x12'\n" +
 	"\x04gets\x18\x02 \x03(\v2\x13.quire.v1.GetResultR\x04gets\x12*\n" +
@@ -6250,7 +6288,9 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\x0fprimary_node_id\x18\n" +
 	" \x01(\x04R\rprimaryNodeId\x12$\n" +
 	"\x0eread_window_ms\x18\x0f \x01(\x04R\freadWindowMs\x12)\n" +
-	"\x10history_snapshot\x18Q \x01(\x04R\x0fhistorySnapshot\"M\n" +
+	"\x10history_snapshot\x18Q \x01(\x04R\x0fhistorySnapshot\x12\x1f\n" +
+	"\vread_ticket\x18R \x01(\fR\n" +
+	"readTicket\"M\n" +
 	"\tGetResult\x12,\n" +
 	"\x06object\x18\x01 \x01(\v2\x14.quire.v1.ObjectInfoR\x06object\x12\x12\n" +
 	"\x04body\x18\x02 \x01(\fR\x04body\"\xf9\x01\n" +
@@ -6266,7 +6306,7 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"sealSuffix\"?\n" +
 	"\vChildPrefix\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x18\n" +
-	"\awitness\x18\x02 \x01(\tR\awitness\"\xe8\x01\n" +
+	"\awitness\x18\x02 \x01(\tR\awitness\"\x89\x02\n" +
 	"\x0fReadBodyRequest\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\tR\x03key\x12\x16\n" +
@@ -6274,12 +6314,16 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\x06length\x18\x04 \x01(\x04R\x06length\x12#\n" +
 	"\rupload_handle\x18( \x01(\fR\fuploadHandle\x12'\n" +
 	"\x0fignores_restore\x18F \x01(\bR\x0eignoresRestore\x12)\n" +
-	"\x10history_snapshot\x18Q \x01(\x04R\x0fhistorySnapshot\"\x88\x01\n" +
+	"\x10history_snapshot\x18Q \x01(\x04R\x0fhistorySnapshot\x12\x1f\n" +
+	"\vread_ticket\x18R \x01(\fR\n" +
+	"readTicket\"\xa9\x01\n" +
 	"\x10ReadBodyResponse\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x12,\n" +
 	"\x06object\x18\x02 \x01(\v2\x14.quire.v1.ObjectInfoR\x06object\x12\x12\n" +
 	"\x04data\x18\x03 \x01(\fR\x04data\x12\x16\n" +
-	"\x06crc32c\x18\x04 \x01(\aR\x06crc32c\"o\n" +
+	"\x06crc32c\x18\x04 \x01(\aR\x06crc32c\x12\x1f\n" +
+	"\vread_ticket\x18R \x01(\fR\n" +
+	"readTicket\"o\n" +
 	"\x11UploadPartRequest\x12\x12\n" +
 	"\x04data\x18\x01 \x01(\fR\x04data\x12#\n" +
 	"\rprevious_part\x18\x02 \x01(\fR\fpreviousPart\x12!\n" +

@@ -73,6 +73,8 @@ class Snapshot:
         self._version = version
         # Erasures and purges apply through this version, which the first read fixes. 0 stands for _version.
         self._history_snapshot = FRESH_HISTORY_SNAPSHOT if version else 0
+        # Proves that the snapshot was open before a later purge.
+        self._read_ticket = b""
         # When an iteration needs a pin. A given version may be about to expire.
         self._pin_time = time.monotonic()
         self._creator_pid = os.getpid()
@@ -137,6 +139,7 @@ class Snapshot:
             raise QuireError("invalid_argument", message)
         request.snapshot = self._version
         request.history_snapshot = self._history_snapshot or request.snapshot
+        request.read_ticket = self._read_ticket
         request_time = time.monotonic()
         response = self._router.send_request(request, pb.ReadResponse)
         if not self._version:
@@ -144,8 +147,11 @@ class Snapshot:
             self._pin_time = request_time + min(PIN_DELAY_SECONDS, response.read_window_ms / 1000 / 6)
         if self._history_snapshot == FRESH_HISTORY_SNAPSHOT:
             self._history_snapshot = response.history_snapshot
-        # Another thread may have fixed the version meanwhile.
-        return response if request.snapshot or response.snapshot == self._version else self._send_read(request)
+        if not request.snapshot and response.snapshot != self._version:
+            # Another thread has fixed the version meanwhile.
+            return self._send_read(request)
+        self._read_ticket = response.read_ticket
+        return response
 
     def _read_key(self, key: str, *, with_body: bool) -> pb.GetResult | None:
         self._record_read(pb.ReadDependency(key=key))
@@ -160,6 +166,7 @@ class Snapshot:
                     pin.keep_version(self._version, self._history_snapshot, self._pin_time)
                 request = pb.ReadBodyRequest(snapshot=self._version, key=info.key, offset=offset)
                 request.history_snapshot = self._history_snapshot or request.snapshot
+                request.read_ticket = self._read_ticket
                 data = self._router.send_request(request, pb.ReadBodyResponse).data
                 digest.update(data)
                 offset += len(data)

@@ -695,6 +695,8 @@ type Query struct {
 	Through uint64                 `protobuf:"varint,2,opt,name=through,proto3" json:"through,omitempty"`
 	// The version through which erasures apply, if that is above `through`.
 	HistorySnapshot uint64 `protobuf:"varint,16,opt,name=history_snapshot,json=historySnapshot,proto3" json:"history_snapshot,omitempty"`
+	// The replica first applies this commit too, so that it knows the purges through it. Release 0.6.0 ignores it.
+	PurgeVersion uint64 `protobuf:"varint,17,opt,name=purge_version,json=purgeVersion,proto3" json:"purge_version,omitempty"`
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*Query_EventLimit
@@ -756,6 +758,13 @@ func (x *Query) GetThrough() uint64 {
 func (x *Query) GetHistorySnapshot() uint64 {
 	if x != nil {
 		return x.HistorySnapshot
+	}
+	return 0
+}
+
+func (x *Query) GetPurgeVersion() uint64 {
+	if x != nil {
+		return x.PurgeVersion
 	}
 	return 0
 }
@@ -1565,11 +1574,12 @@ const file_internal_data_retention_retentionpb_retention_proto_rawDesc = "" +
 	"\tis_erased\x18\x0f \x01(\bR\bisErased\x12\x1f\n" +
 	"\vwas_visible\x18\x11 \x01(\bR\n" +
 	"wasVisible\x12!\n" +
-	"\flast_version\x18\x0e \x01(\x04R\vlastVersion\"\xe1\x03\n" +
+	"\flast_version\x18\x0e \x01(\x04R\vlastVersion\"\x86\x04\n" +
 	"\x05Query\x127\n" +
 	"\x05range\x18\x01 \x01(\v2!.quire.internal.topology.KeyRangeR\x05range\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x04R\athrough\x12)\n" +
-	"\x10history_snapshot\x18\x10 \x01(\x04R\x0fhistorySnapshot\x12!\n" +
+	"\x10history_snapshot\x18\x10 \x01(\x04R\x0fhistorySnapshot\x12#\n" +
+	"\rpurge_version\x18\x11 \x01(\x04R\fpurgeVersion\x12!\n" +
 	"\vevent_limit\x18\x03 \x01(\rH\x00R\n" +
 	"eventLimit\x12%\n" +
 	"\rchanges_after\x18\x04 \x01(\x04H\x00R\fchangesAfter\x12(\n" +

@@ -242,6 +242,7 @@ func (m *Query) CloneVT() *Query {
 	r := new(Query)
 	r.Through = m.Through
 	r.HistorySnapshot = m.HistorySnapshot
+	r.PurgeVersion = m.PurgeVersion
 	if rhs := m.Range; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *topologypb.KeyRange }); ok {
 			r.Range = vtpb.CloneVT()
@@ -1225,6 +1226,13 @@ func (m *Query) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			return 0, err
 		}
 		i -= size
+	}
+	if m.PurgeVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PurgeVersion))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
 	}
 	if m.HistorySnapshot != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HistorySnapshot))
@@ -2262,6 +2270,9 @@ func (m *Query) SizeVT() (n int) {
 	}
 	if m.HistorySnapshot != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.HistorySnapshot))
+	}
+	if m.PurgeVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.PurgeVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4517,6 +4528,25 @@ func (m *Query) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.HistorySnapshot |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PurgeVersion", wireType)
+			}
+			m.PurgeVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PurgeVersion |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -7981,6 +8011,25 @@ func (m *Query) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.HistorySnapshot |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PurgeVersion", wireType)
+			}
+			m.PurgeVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PurgeVersion |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

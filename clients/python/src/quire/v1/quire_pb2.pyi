@@ -54,7 +54,7 @@ class ObjectInfo(_message.Message):
     def __init__(self, key: _Optional[str] = ..., size: _Optional[int] = ..., sha256: _Optional[bytes] = ..., version: _Optional[int] = ..., content_type: _Optional[str] = ..., metadata: _Optional[_Mapping[str, str]] = ..., write_time_ms: _Optional[int] = ..., change_time_ms: _Optional[int] = ..., content_type_declared: _Optional[bool] = ...) -> None: ...
 
 class ReadRequest(_message.Message):
-    __slots__ = ("snapshot", "gets", "lists", "turn_hold_ms", "turn_ticket", "min_snapshot", "turn_retry", "timeout_ms", "turn_wait_ms", "turn_id", "ignores_restore", "read_only", "history_snapshot")
+    __slots__ = ("snapshot", "gets", "lists", "turn_hold_ms", "turn_ticket", "min_snapshot", "turn_retry", "timeout_ms", "turn_wait_ms", "turn_id", "ignores_restore", "read_only", "history_snapshot", "read_ticket")
     SNAPSHOT_FIELD_NUMBER: _ClassVar[int]
     GETS_FIELD_NUMBER: _ClassVar[int]
     LISTS_FIELD_NUMBER: _ClassVar[int]
@@ -68,6 +68,7 @@ class ReadRequest(_message.Message):
     IGNORES_RESTORE_FIELD_NUMBER: _ClassVar[int]
     READ_ONLY_FIELD_NUMBER: _ClassVar[int]
     HISTORY_SNAPSHOT_FIELD_NUMBER: _ClassVar[int]
+    READ_TICKET_FIELD_NUMBER: _ClassVar[int]
     snapshot: int
     gets: _containers.RepeatedCompositeFieldContainer[Get]
     lists: _containers.RepeatedCompositeFieldContainer[List]
@@ -81,7 +82,8 @@ class ReadRequest(_message.Message):
     ignores_restore: bool
     read_only: bool
     history_snapshot: int
-    def __init__(self, snapshot: _Optional[int] = ..., gets: _Optional[_Iterable[_Union[Get, _Mapping]]] = ..., lists: _Optional[_Iterable[_Union[List, _Mapping]]] = ..., turn_hold_ms: _Optional[int] = ..., turn_ticket: _Optional[int] = ..., min_snapshot: _Optional[int] = ..., turn_retry: _Optional[bool] = ..., timeout_ms: _Optional[int] = ..., turn_wait_ms: _Optional[int] = ..., turn_id: _Optional[int] = ..., ignores_restore: _Optional[bool] = ..., read_only: _Optional[bool] = ..., history_snapshot: _Optional[int] = ...) -> None: ...
+    read_ticket: bytes
+    def __init__(self, snapshot: _Optional[int] = ..., gets: _Optional[_Iterable[_Union[Get, _Mapping]]] = ..., lists: _Optional[_Iterable[_Union[List, _Mapping]]] = ..., turn_hold_ms: _Optional[int] = ..., turn_ticket: _Optional[int] = ..., min_snapshot: _Optional[int] = ..., turn_retry: _Optional[bool] = ..., timeout_ms: _Optional[int] = ..., turn_wait_ms: _Optional[int] = ..., turn_id: _Optional[int] = ..., ignores_restore: _Optional[bool] = ..., read_only: _Optional[bool] = ..., history_snapshot: _Optional[int] = ..., read_ticket: _Optional[bytes] = ...) -> None: ...
 
 class Get(_message.Message):
     __slots__ = ("key", "with_body")
@@ -106,7 +108,7 @@ class List(_message.Message):
     def __init__(self, prefix: _Optional[str] = ..., recursive: _Optional[bool] = ..., start: _Optional[bytes] = ..., limit: _Optional[int] = ..., packed: _Optional[bool] = ...) -> None: ...
 
 class ReadResponse(_message.Message):
-    __slots__ = ("snapshot", "gets", "lists", "turn_ticket", "turn_pending", "may_be_stale", "turn_refusal", "is_forwarded", "is_node_slow", "primary_node_id", "read_window_ms", "history_snapshot")
+    __slots__ = ("snapshot", "gets", "lists", "turn_ticket", "turn_pending", "may_be_stale", "turn_refusal", "is_forwarded", "is_node_slow", "primary_node_id", "read_window_ms", "history_snapshot", "read_ticket")
     SNAPSHOT_FIELD_NUMBER: _ClassVar[int]
     GETS_FIELD_NUMBER: _ClassVar[int]
     LISTS_FIELD_NUMBER: _ClassVar[int]
@@ -119,6 +121,7 @@ class ReadResponse(_message.Message):
     PRIMARY_NODE_ID_FIELD_NUMBER: _ClassVar[int]
     READ_WINDOW_MS_FIELD_NUMBER: _ClassVar[int]
     HISTORY_SNAPSHOT_FIELD_NUMBER: _ClassVar[int]
+    READ_TICKET_FIELD_NUMBER: _ClassVar[int]
     snapshot: int
     gets: _containers.RepeatedCompositeFieldContainer[GetResult]
     lists: _containers.RepeatedCompositeFieldContainer[ListResult]
@@ -131,7 +134,8 @@ class ReadResponse(_message.Message):
     primary_node_id: int
     read_window_ms: int
     history_snapshot: int
-    def __init__(self, snapshot: _Optional[int] = ..., gets: _Optional[_Iterable[_Union[GetResult, _Mapping]]] = ..., lists: _Optional[_Iterable[_Union[ListResult, _Mapping]]] = ..., turn_ticket: _Optional[int] = ..., turn_pending: _Optional[bool] = ..., may_be_stale: _Optional[bool] = ..., turn_refusal: _Optional[str] = ..., is_forwarded: _Optional[bool] = ..., is_node_slow: _Optional[bool] = ..., primary_node_id: _Optional[int] = ..., read_window_ms: _Optional[int] = ..., history_snapshot: _Optional[int] = ...) -> None: ...
+    read_ticket: bytes
+    def __init__(self, snapshot: _Optional[int] = ..., gets: _Optional[_Iterable[_Union[GetResult, _Mapping]]] = ..., lists: _Optional[_Iterable[_Union[ListResult, _Mapping]]] = ..., turn_ticket: _Optional[int] = ..., turn_pending: _Optional[bool] = ..., may_be_stale: _Optional[bool] = ..., turn_refusal: _Optional[str] = ..., is_forwarded: _Optional[bool] = ..., is_node_slow: _Optional[bool] = ..., primary_node_id: _Optional[int] = ..., read_window_ms: _Optional[int] = ..., history_snapshot: _Optional[int] = ..., read_ticket: _Optional[bytes] = ...) -> None: ...
 
 class GetResult(_message.Message):
     __slots__ = ("object", "body")
@@ -166,7 +170,7 @@ class ChildPrefix(_message.Message):
     def __init__(self, prefix: _Optional[str] = ..., witness: _Optional[str] = ...) -> None: ...
 
 class ReadBodyRequest(_message.Message):
-    __slots__ = ("snapshot", "key", "offset", "length", "upload_handle", "ignores_restore", "history_snapshot")
+    __slots__ = ("snapshot", "key", "offset", "length", "upload_handle", "ignores_restore", "history_snapshot", "read_ticket")
     SNAPSHOT_FIELD_NUMBER: _ClassVar[int]
     KEY_FIELD_NUMBER: _ClassVar[int]
     OFFSET_FIELD_NUMBER: _ClassVar[int]
@@ -174,6 +178,7 @@ class ReadBodyRequest(_message.Message):
     UPLOAD_HANDLE_FIELD_NUMBER: _ClassVar[int]
     IGNORES_RESTORE_FIELD_NUMBER: _ClassVar[int]
     HISTORY_SNAPSHOT_FIELD_NUMBER: _ClassVar[int]
+    READ_TICKET_FIELD_NUMBER: _ClassVar[int]
     snapshot: int
     key: str
     offset: int
@@ -181,19 +186,22 @@ class ReadBodyRequest(_message.Message):
     upload_handle: bytes
     ignores_restore: bool
     history_snapshot: int
-    def __init__(self, snapshot: _Optional[int] = ..., key: _Optional[str] = ..., offset: _Optional[int] = ..., length: _Optional[int] = ..., upload_handle: _Optional[bytes] = ..., ignores_restore: _Optional[bool] = ..., history_snapshot: _Optional[int] = ...) -> None: ...
+    read_ticket: bytes
+    def __init__(self, snapshot: _Optional[int] = ..., key: _Optional[str] = ..., offset: _Optional[int] = ..., length: _Optional[int] = ..., upload_handle: _Optional[bytes] = ..., ignores_restore: _Optional[bool] = ..., history_snapshot: _Optional[int] = ..., read_ticket: _Optional[bytes] = ...) -> None: ...
 
 class ReadBodyResponse(_message.Message):
-    __slots__ = ("snapshot", "object", "data", "crc32c")
+    __slots__ = ("snapshot", "object", "data", "crc32c", "read_ticket")
     SNAPSHOT_FIELD_NUMBER: _ClassVar[int]
     OBJECT_FIELD_NUMBER: _ClassVar[int]
     DATA_FIELD_NUMBER: _ClassVar[int]
     CRC32C_FIELD_NUMBER: _ClassVar[int]
+    READ_TICKET_FIELD_NUMBER: _ClassVar[int]
     snapshot: int
     object: ObjectInfo
     data: bytes
     crc32c: int
-    def __init__(self, snapshot: _Optional[int] = ..., object: _Optional[_Union[ObjectInfo, _Mapping]] = ..., data: _Optional[bytes] = ..., crc32c: _Optional[int] = ...) -> None: ...
+    read_ticket: bytes
+    def __init__(self, snapshot: _Optional[int] = ..., object: _Optional[_Union[ObjectInfo, _Mapping]] = ..., data: _Optional[bytes] = ..., crc32c: _Optional[int] = ..., read_ticket: _Optional[bytes] = ...) -> None: ...
 
 class UploadPartRequest(_message.Message):
     __slots__ = ("data", "previous_part", "sha256_state")
