@@ -40,8 +40,6 @@ type Config struct {
 	PinDelay time.Duration
 	// DisableDiscovery restricts the client to Endpoints.
 	DisableDiscovery bool
-	// DirectReads has no effect.
-	DirectReads bool
 	// Lineage is a result of GetLineage, or empty. The new Client then refuses the nodes that the earlier one would.
 	Lineage string
 	// Dial opens connections. The default uses TCP.
@@ -63,8 +61,7 @@ type Client struct {
 	ignoresRestores    atomic.Bool
 	snapshots          *freshness.Resolver
 	versions           versionTracker
-	transactions       admission.Queue
-	retries            admission.Queue
+	transactions       *admission.Controller
 	renewalSlots       chan struct{}
 	unresolved         unresolvedCommits
 	// recoveryGateway is the last gateway whose recovery plan had no obstacle, or nil.
@@ -113,8 +110,7 @@ func newClient(config Config) (*Client, error) {
 		pinDelay:     cmp.Or(config.PinDelay, defaultPinDelay),
 		pool:         transport.NewPool(poolConfig),
 		tasks:        lifetime.NewGroup(),
-		transactions: admission.Queue{Capacity: transactionSlotCount, HasExpiry: true},
-		retries:      admission.Queue{Capacity: retrySlotCount, HasExpiry: true, MinExpiry: retrySlotExpiry},
+		transactions: admission.NewController("transactions of this client", initialTransactionLimit, 0),
 		renewalSlots: make(chan struct{}, renewalSlotCount),
 	}
 	client.source, client.snapshots = client, freshness.NewResolver(client.tasks, client.resolveVersions)
@@ -170,7 +166,9 @@ func (c *Client) resolveVersions(ctx context.Context, request *quirev1.ResolveVe
 
 // sendRequest is routing.Call with an error of type *Error.
 func sendRequest[Request, Response any](ctx context.Context, client *Client, options *routing.Options, send routing.SendFunc[Request, Response], request *Request) (*Response, error) {
+	startTime := time.Now()
 	response, err := routing.Call(ctx, client.router, options, send, request)
+	client.recordLoad(ctx, options, startTime, response, err)
 	if err == nil {
 		return response, nil
 	}

@@ -22,18 +22,9 @@ const (
 	immediateRetryCount = 2
 	// A fast function that has lost in its listed folder retries in that folder's turn turnRetryCount times before it takes
 	// a lease. In a congested cluster, earlier leases cause more aborts than they prevent; see journal/medium-cluster.md.
-	turnRetryCount = 12
-	// Four fifths of transactionSlotCount bound the calls of Transact that began within the last 50 to 100 ms and
-	// are still running. More would only wait for a processor with their snapshots taken.
-	transactionSlotCount = 1280
-	minConflictBackoff   = 2 * time.Millisecond
-	maxConflictBackoff   = 128 * time.Millisecond
-	// overloadBackoff is long, because each retry adds to the overload.
-	overloadBackoff = time.Second
-	// Four fifths of retrySlotCount bound the transactions that continue after a timeout. If all did so at once, every
-	// request would time out again. Each counts for at least retrySlotExpiry.
-	retrySlotCount  = 320
-	retrySlotExpiry = 4 * time.Second
+	turnRetryCount     = 12
+	minConflictBackoff = 2 * time.Millisecond
+	maxConflictBackoff = 128 * time.Millisecond
 	// slowCommitDuration is the shortest conflict window.
 	slowCommitDuration = time.Second
 	// maxTransitExpiryCount allows one attempt with embedded bodies, one that uploads them, and one
@@ -62,13 +53,11 @@ func (c *Client) runTransaction(ctx context.Context, run *transaction, options [
 	trace := settings.startTrace()
 	defer result.finishTrace(trace)
 	ctx = trace.Attach(ctx)
-	ticket, err := c.transactions.WaitForAdmission(ctx, admission.Flow{}, 1)
-	trace.AddSpanSinceLast("client.slot")
-	if err != nil {
-		return Result{}, newContextError(ctx)
+	err = run.waitForAdmission(ctx)
+	if trace.AddSpanSinceLast("client.slot"); err != nil {
+		return Result{}, err
 	}
-	defer c.transactions.Release(ticket)
-	defer run.releaseRetrySlot()
+	defer func() { run.endAdmission(ctx, err) }()
 	defer func() { run.bodies.releaseUploads() }()
 	defer func() { err = run.explainExpiredLease(ctx, err) }()
 	if settings.limitsRetries {
@@ -102,8 +91,9 @@ type transaction struct {
 	// retryTimeout, unless it is 0, ends the retries that long after the first one began.
 	// The waits for leases do not count before maxQueuedAttemptCount.
 	retryTimeout time.Duration
-	// retrySlot is a ticket of Client.retries, or the zero value.
-	retrySlot admission.Ticket
+	// ticket is from Client.transactions. hasPaidRetry is set once the budget has paid for a retry after an overload.
+	ticket       admission.Ticket
+	hasPaidRetry bool
 	// uploadsAllBodies is set once a snapshot has expired during a slow commit, as it would again.
 	uploadsAllBodies bool
 	uploadedKeys     uploadedKeys
@@ -177,30 +167,6 @@ func (t *transaction) explainExpiredLease(ctx context.Context, err error) error 
 		return &extended
 	}
 	return fmt.Errorf("%w (%s)", err, explanation)
-}
-
-// waitAfterOverload reports whether a refused step should be repeated. Without a deadline, Config.Timeout has bounded it.
-// If ctx ends, it makes cause wrap its error.
-func (t *transaction) waitAfterOverload(ctx context.Context, cause error) bool {
-	defer tracing.StartSpan(ctx, "client.backoff").End()
-	t.releaseRetrySlot()
-	deadline, hasDeadline := ctx.Deadline()
-	if !hasDeadline || t.retryTimeout > 0 && !errors.Is(cause, ErrOverloaded) {
-		return false
-	}
-	if lifetime.Sleep(ctx, lifetime.AddJitter(overloadBackoff)) && isCongestionError(cause) {
-		// It fails only when ctx ends.
-		t.retrySlot, _ = t.client.retries.WaitForAdmission(ctx, admission.Flow{}, 1)
-	}
-	if failure, isOwn := errors.AsType[*Error](cause); isOwn && ctx.Err() != nil {
-		failure.cause = ctx.Err()
-	}
-	return ctx.Err() == nil && time.Now().Before(deadline)
-}
-
-func (t *transaction) releaseRetrySlot() {
-	t.client.retries.Release(t.retrySlot)
-	t.retrySlot = admission.Ticket{}
 }
 
 func (t *transaction) runAttempt(ctx context.Context) (result Result, isRetryable bool, err error) {

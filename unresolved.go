@@ -15,8 +15,12 @@ import (
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 )
 
-// maxUnresolvedCount is the size of unresolvedCommits above which each commit resolves one of the oldest.
-const maxUnresolvedCount = 1024
+const (
+	// maxUnresolvedCount is the size of unresolvedCommits above which each commit resolves one of the oldest.
+	maxUnresolvedCount = 1024
+	// maxConcurrentResolutionCount bounds the resolutions that one transaction starts at once.
+	maxConcurrentResolutionCount = 16
+)
 
 // unresolvedCommit is a call of Transact that has returned ErrOutcomeUnknown.
 type unresolvedCommit struct {
@@ -25,9 +29,17 @@ type unresolvedCommit struct {
 	sequence uint64
 	// keys is sorted, and none is a prefix of another.
 	keys []string
-	// element is in unresolvedCommits.unclaimed, or nil. It and isResolved need that struct's mutex.
+	// element is in unresolvedCommits.unclaimed, or nil. It, isResolved and resolution need that struct's mutex.
 	element    *list.Element
 	isResolved bool
+	// resolution is the latest attempt, or nil.
+	resolution *resolution
+}
+
+// resolution is one call of ResolveOutcome, which all overlapping transactions share. err is set when done is closed.
+type resolution struct {
+	done chan struct{}
+	err  error
 }
 
 type unresolvedKey struct {
@@ -195,22 +207,63 @@ func (u *unresolvedCommits) removeCommit(commit *unresolvedCommit) {
 	u.hasCommits.Store(u.byKey.Len() > 0)
 }
 
+// beginResolution returns the running or successful resolution of earlier, or else starts one. That outlives its caller,
+// or callers with short deadlines would each add a record to the log and never learn the result.
+func (c *Client) beginResolution(earlier *unresolvedCommit) *resolution {
+	u := &c.unresolved
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	if earlier.resolution != nil {
+		return earlier.resolution
+	}
+	own := &resolution{done: make(chan struct{})}
+	earlier.resolution = own
+	if !c.tasks.Start(func(ctx context.Context) {
+		defer close(own.done)
+		_, err := c.ResolveOutcome(ctx, earlier.id, earlier.snapshot)
+		if err == nil || errors.Is(err, ErrOutcomeExpired) || errors.Is(err, ErrSnapshotTooOld) || errors.Is(err, ErrInvalidArgument) {
+			u.removeCommit(earlier)
+			return
+		}
+		own.err = err
+		u.mutex.Lock()
+		earlier.resolution = nil
+		u.mutex.Unlock()
+		u.releaseCommits([]*unresolvedCommit{earlier})
+	}) {
+		own.err = newClientClosedError()
+		close(own.done)
+	}
+	return own
+}
+
 // resolveEarlierCommits decides every unresolved commit that could undo one of writes.
 func (c *Client) resolveEarlierCommits(ctx context.Context, writes []write) error {
-	u := &c.unresolved
-	claimed := u.claimCommits(writes)
-	for index, earlier := range claimed {
-		id := earlier.id
-		if _, err := c.ResolveOutcome(ctx, id, earlier.snapshot); err != nil && !errors.Is(err, ErrOutcomeExpired) && !errors.Is(err, ErrSnapshotTooOld) && !errors.Is(err, ErrInvalidArgument) {
-			u.releaseCommits(claimed[index:])
-			failure := convertError(err)
+	for claimed := c.unresolved.claimCommits(writes); len(claimed) > 0; {
+		group := claimed[:min(len(claimed), maxConcurrentResolutionCount)]
+		claimed = claimed[len(group):]
+		resolutions := make([]*resolution, len(group))
+		for index, earlier := range group {
+			resolutions[index] = c.beginResolution(earlier)
+		}
+		for index, pending := range resolutions {
+			var failure Error
+			select {
+			case <-pending.done:
+				if pending.err == nil {
+					continue
+				}
+				failure = *convertError(pending.err)
+			case <-ctx.Done():
+				failure = *newContextError(ctx)
+			}
+			c.unresolved.releaseCommits(claimed)
 			if failure.ID, failure.Snapshot = "", 0; failure.Code == CodeOutcomeUnknown {
 				failure.Code = CodeUnavailable
 			}
-			failure.Message = "nothing was sent, because the earlier transaction " + id + " of the same keys could not be resolved: " + failure.Message
-			return failure
+			failure.Message = "nothing was sent, because the earlier transaction " + group[index].id + " of the same keys could not be resolved: " + failure.Message
+			return &failure
 		}
-		u.removeCommit(earlier)
 	}
 	return nil
 }

@@ -22,7 +22,6 @@ func main() {
 		Name: "quire-bench",
 		RegisterFlags: func(flags *pflag.FlagSet) {
 			connection = clientflags.Register(flags)
-			flags.Bool("direct-reads", false, "has no effect")
 		},
 		Connect: func(ctx context.Context) (workload.Backend, func() error, error) {
 			config, err := connection.BuildConfig()

@@ -8,6 +8,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/tracing"
 	"github.com/palisade-docs/quire/internal/data/retention"
@@ -36,6 +37,11 @@ const (
 	// The calls of TakeTurn at a home take turnCallBytes each, and together the memory divided by turnCallMemoryDivisor.
 	turnCallBytes         = 16 << 10
 	turnCallMemoryDivisor = 8
+
+	// initialCommitLimit is the number of small commits that may be in progress before the first measurement.
+	initialCommitLimit = 2560
+	// maxSmallCommitDelay leaves an admitted commit a part of prepareTimeout.
+	maxSmallCommitDelay = prepareTimeout - 500*time.Millisecond
 
 	// A commit costs an operation for each read and write, and for each bytesPerOperation.
 	commitOperationCount = 1 << 17
@@ -82,24 +88,27 @@ type queues struct {
 	turnCalls *admission.Queue
 	// largePages keeps the listings that exceed smallPageBytes to half of the processors.
 	largePages *admission.Queue
-	commits    *admission.Queue
-	erasures   *admission.Queue
+	// transactions keeps the excess of small commits waiting before anything is planned or stored. commits bounds the size of all.
+	transactions *admission.Controller
+	commits      *admission.Queue
+	erasures     *admission.Queue
 	// leaseSlots bounds the log entries in flight for pins and upload leases, which compete with commits.
 	leaseSlots *admission.Queue
 }
 
 func newQueues(registerer prometheus.Registerer, memoryBytes int64) queues {
 	created := queues{
-		requests:    &admission.Queue{Name: "request slots", Capacity: requestSlotCount, MaxDelay: maxReadDelay, HasExpiry: true},
-		remoteReads: &admission.Queue{Name: "remote read slots", Capacity: remoteReadSlotCount, MaxDelay: maxReadDelay, HasExpiry: true},
-		turnSlots:   &admission.Queue{Name: turn.SlotQueueName, Capacity: int64(turnSlotsPerProcessor * runtime.GOMAXPROCS(0)), MaxDelay: maxTurnDelay, HasExpiry: true, MinExpiry: turnSlotExpiry},
-		turnCalls:   &admission.Queue{Name: "turn call bytes", Capacity: memoryBytes / turnCallMemoryDivisor},
-		largePages:  &admission.Queue{Name: "large page slots", Capacity: admission.ComputeSlotCapacity(int64(max(2, runtime.GOMAXPROCS(0)/2))), MaxDelay: maxLargePageDelay, HasExpiry: true},
-		commits:     &admission.Queue{Name: "commit operations", Capacity: commitOperationCount, MaxDelay: maxCommitDelay},
-		erasures:    &admission.Queue{Name: "erasure bytes", Capacity: erasureBytesInProgress, MaxDelay: maxCommitDelay},
-		leaseSlots:  &admission.Queue{Name: "lease slots", Capacity: leaseSlotCount, MaxDelay: maxLeaseDelay},
+		requests:     &admission.Queue{Name: "request slots", Capacity: requestSlotCount, MaxDelay: maxReadDelay, HasExpiry: true},
+		remoteReads:  &admission.Queue{Name: "remote read slots", Capacity: remoteReadSlotCount, MaxDelay: maxReadDelay, HasExpiry: true},
+		turnSlots:    &admission.Queue{Name: turn.SlotQueueName, Capacity: int64(turnSlotsPerProcessor * runtime.GOMAXPROCS(0)), MaxDelay: maxTurnDelay, HasExpiry: true, MinExpiry: turnSlotExpiry},
+		turnCalls:    &admission.Queue{Name: "turn call bytes", Capacity: memoryBytes / turnCallMemoryDivisor},
+		largePages:   &admission.Queue{Name: "large page slots", Capacity: admission.ComputeSlotCapacity(int64(max(2, runtime.GOMAXPROCS(0)/2))), MaxDelay: maxLargePageDelay, HasExpiry: true},
+		transactions: admission.NewController("transactions", initialCommitLimit, maxSmallCommitDelay),
+		commits:      &admission.Queue{Name: "commit operations", Capacity: commitOperationCount, MaxDelay: maxCommitDelay},
+		erasures:     &admission.Queue{Name: "erasure bytes", Capacity: erasureBytesInProgress, MaxDelay: maxCommitDelay},
+		leaseSlots:   &admission.Queue{Name: "lease slots", Capacity: leaseSlotCount, MaxDelay: maxLeaseDelay},
 	}
-	admissionmetrics.RegisterQueues(registerer, created.requests, created.remoteReads, created.turnSlots, created.turnCalls, created.largePages, created.commits, created.erasures, created.leaseSlots)
+	admissionmetrics.RegisterQueues(registerer, created.requests, created.remoteReads, created.turnSlots, created.turnCalls, created.largePages, &created.transactions.Queue, created.commits, created.erasures, created.leaseSlots)
 	return created
 }
 
@@ -210,10 +219,10 @@ func GetFirstWrittenKey(request *quirev1.CommitRequest) string {
 }
 
 // commitTickets is the admission of a commit.
-type commitTickets struct{ request, operations, erasures admission.Ticket }
+type commitTickets struct{ transaction, request, operations, erasures admission.Ticket }
 
-// admitCommit delays a commit only behind large ones. After a success the caller calls releaseCommit.
-func (g *Gateway) admitCommit(ctx context.Context, request *quirev1.CommitRequest, requestBytes int) (tickets commitTickets, err error) {
+// admitCommit passes a commit through g.transactions if isMeasured. After a success the caller calls releaseCommit.
+func (g *Gateway) admitCommit(ctx context.Context, request *quirev1.CommitRequest, requestBytes int, isMeasured bool) (tickets commitTickets, err error) {
 	defer tracing.StartSpan(ctx, "gateway.admission").End()
 	// Without a majority of the nodes, each later stage may wait for its own timeout and hide the cause.
 	if err := g.config.Sequencer.CheckNodeMajority(ctx); err != nil {
@@ -226,6 +235,11 @@ func (g *Gateway) admitCommit(ctx context.Context, request *quirev1.CommitReques
 		// The small commits of the prefix do not queue behind this one.
 		operationFlow = admission.NewClassFlow(principalName, "bulk")
 	}
+	if isMeasured {
+		if tickets.transaction, err = g.transactions.WaitForAdmission(ctx, flow, 1); err != nil {
+			return tickets, g.config.Sequencer.ExplainQueueTimeout(errcode.From(err).Message)
+		}
+	}
 	if tickets.erasures, err = g.admitErasures(ctx, flow, request); err == nil {
 		err = reserveMemory(ctx, key, estimateCommitBytes(request, requestBytes))
 	}
@@ -233,7 +247,7 @@ func (g *Gateway) admitCommit(ctx context.Context, request *quirev1.CommitReques
 		tickets.operations, err = g.commits.WaitForAdmission(ctx, operationFlow, int64(min(cost, maxCommitCost)))
 	}
 	if err != nil {
-		g.erasures.Release(tickets.erasures)
+		g.releaseCommit(ctx, tickets)
 		return commitTickets{}, cmp.Or(checkPrepareDeadline(ctx), err)
 	}
 	tickets.request = g.requests.AdmitAtOnce(flow, 1)
@@ -255,7 +269,21 @@ func (g *Gateway) admitErasures(ctx context.Context, flow admission.Flow, reques
 	return g.erasures.WaitForAdmission(ctx, flow, min(nodeCount*byteCount, erasureBytesInProgress/2))
 }
 
-func (g *Gateway) releaseCommit(tickets commitTickets) {
+// recordCommitLatency takes a measured commit that was admitted at startTime.
+func (g *Gateway) recordCommitLatency(attempt *commitAttempt, startTime time.Time, err error) {
+	switch {
+	case attempt.lease.ticket != 0 || attempt.lease.refusalCount > 0:
+	case err == nil:
+		g.transactions.RecordLatency(startTime)
+	case errcode.From(err).IsLasting:
+		g.transactions.RecordOutage()
+	case errcode.Has(err, errcode.Overloaded) || errcode.Has(err, errcode.Unavailable) || errcode.Has(err, errcode.OutcomeUnknown):
+		g.transactions.RecordTimeout(startTime)
+	}
+}
+
+func (g *Gateway) releaseCommit(ctx context.Context, tickets commitTickets) {
+	g.transactions.ReleaseAfterCall(ctx, tickets.transaction)
 	g.erasures.Release(tickets.erasures)
 	g.requests.Release(tickets.request)
 	g.commits.Release(tickets.operations)

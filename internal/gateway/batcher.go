@@ -220,7 +220,7 @@ func (b *batcher) closeBatch(ctx context.Context, batch *commitBatch, slots chan
 	select {
 	case slots <- struct{}{}:
 	case <-ctx.Done():
-		err = errSlotTimeout
+		err = b.proposer.newSlotTimeoutError()
 	}
 	timer.stop()
 	b.mutex.Lock()

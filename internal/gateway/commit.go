@@ -87,18 +87,24 @@ func (g *Gateway) decideRequest(ctx context.Context, request *quirev1.CommitRequ
 // admitAndCertify sets the outcome of attempt, or returns an error.
 func (g *Gateway) admitAndCertify(ctx context.Context, request *quirev1.CommitRequest, attempt *commitAttempt) error {
 	requestBytes := request.SizeVT()
-	timeout := largePrepareTimeout
-	if isSmallCommit(request, requestBytes) {
+	timeout, isSmall := largePrepareTimeout, isSmallCommit(request, requestBytes)
+	if isSmall {
 		timeout, attempt.deadline = prepareTimeout, time.Now().Add(commitTimeout)
 	}
 	prepareContext, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	tickets, err := g.admitCommit(prepareContext, request, requestBytes)
+	// Other transactions wait for the holder of a lease, and the members of a write group for each other.
+	isMeasured := isSmall && request.WriteGroup == nil && attempt.lease.ticket == 0
+	tickets, err := g.admitCommit(prepareContext, request, requestBytes, isMeasured)
 	if err != nil {
 		return err
 	}
-	defer g.releaseCommit(tickets)
-	return g.certifyRequest(prepareContext, request, attempt)
+	defer g.releaseCommit(ctx, tickets)
+	startTime := time.Now()
+	if err = g.certifyRequest(prepareContext, request, attempt); isMeasured {
+		g.recordCommitLatency(attempt, startTime, err)
+	}
+	return err
 }
 
 func (g *Gateway) certifyRequest(ctx context.Context, request *quirev1.CommitRequest, attempt *commitAttempt) error {

@@ -2,10 +2,10 @@ package gateway
 
 import (
 	"context"
+	"fmt"
 	"sync"
 	"time"
 
-	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/tracing"
 	"github.com/palisade-docs/quire/internal/data/turn"
@@ -20,8 +20,6 @@ const (
 	// maxHeldProposalCount bounds the proposals that may wait at the leader for other commits.
 	maxHeldProposalCount = 256
 )
-
-var errSlotTimeout = errcode.New(errcode.Unavailable, "earlier commits have been waiting for blob holders or the leader for %v", storeTimeout)
 
 // storedItem is the records of a batchItem and its followers.
 type storedItem struct {
@@ -138,6 +136,10 @@ func newProposer(client *sequencer.Client, metrics *metrics) *proposer {
 	return &proposer{sequencer: client, metrics: metrics, lateSlots: make(chan struct{}, maxLateProposalCount), heldSlots: make(chan struct{}, maxHeldProposalCount)}
 }
 
+func (p *proposer) newSlotTimeoutError() error {
+	return p.sequencer.ExplainQueueTimeout(fmt.Sprintf("earlier commits have been waiting for blob holders or the leader for %v", storeTimeout))
+}
+
 // addItem adds item to the open proposal. It does not block.
 func (p *proposer) addItem(item storedItem) pendingItem {
 	if item.err != nil {
@@ -218,7 +220,7 @@ func (p *proposer) sendUnlessClosed(own *proposal, delay time.Duration) {
 		<-p.lateSlots
 	case <-time.After(storeTimeout):
 		if p.closeProposal(own) != nil {
-			own.result.err = errSlotTimeout
+			own.result.err = p.newSlotTimeoutError()
 			close(own.done)
 		}
 	}

@@ -26,7 +26,7 @@ func isSaturationError(err error) bool {
 	return errcode.Has(err, errcode.Overloaded) && strings.Contains(errcode.From(err).Message, turn.SlotQueueName)
 }
 
-// backlog orders the calls that saturated homes have refused. A retry needs the retryBudget and a first attempt does
+// backlog orders the calls that saturated homes have refused. A retry needs the budget and a first attempt does
 // not, so new calls would take all capacity while the oldest reach their deadlines. Instead each attempt is passed
 // to the waiter with the earliest deadline, which leaves the number of attempts unchanged. The zero value is empty.
 type backlog struct {
@@ -138,7 +138,7 @@ func (b *backlog) passAttempt(key backlogKey, deadline time.Time) bool {
 	})
 }
 
-// recordSuccess lets the backlog use the spare capacity of its home, of which the retryBudget would leave most idle.
+// recordSuccess lets the backlog use the spare capacity of its home, of which the budget would leave most idle.
 func (b *backlog) recordSuccess(key backlogKey) {
 	b.releaseFirst(key, func(queue *backlogQueue, _ *backlogWaiter) bool {
 		return time.Since(queue.refusalTime) >= backlogDrainDelay

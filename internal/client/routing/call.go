@@ -38,7 +38,6 @@ const (
 
 	minRetryBackoff    = 5 * time.Millisecond
 	maxRetryBackoff    = 250 * time.Millisecond
-	maxBudgetBackoff   = 2 * time.Second
 	maxCostlyLossCount = 2
 	// maxReportedFailures limits the gateways that one error message names.
 	maxReportedFailures = 3
@@ -70,6 +69,8 @@ type Options struct {
 	HasUnknownEffect bool
 	// IsCongested is set by Call if it timed out at nodes that are reachable and report no lasting outage.
 	IsCongested bool
+	// WasOverloaded is set by Call if a node refused an attempt for its load.
+	WasOverloaded bool
 	// IsOverloadLasting is set by Call if it ended without a retry at an overload that no other gateway would avoid.
 	IsOverloadLasting bool
 	// TransferTime is set by Call to the time for which the bandwidth of a link delayed it.
@@ -84,6 +85,7 @@ type attemptRecord struct {
 	gateway    *Gateway
 	isInFlight bool
 	err        error
+	startTime  time.Time
 	// successCount is that of gateway when the call last began an attempt at another one.
 	successCount uint64
 }
@@ -138,9 +140,9 @@ func Call[Request, Response any](ctx context.Context, router *Router, options *O
 		return nil, errors.Join(errcode.New(errcode.Unavailable, "%v", ctx.Err()), ctx.Err())
 	}
 	c := &call[Request, Response]{router: router, send: send, request: request, options: *options}
-	c.meter.Context = ctx
+	c.meter.Context, c.options.WasOverloaded = ctx, false
 	c.ctx, c.cancel = context.WithCancel(&c.meter)
-	c.options.HedgeDelay = max(options.HedgeDelay, router.hedges.GetDelay(defaultHedgeDelay))
+	c.options.HedgeDelay = max(options.HedgeDelay, defaultHedgeDelay, router.policies[options.Kind].GetDelay())
 	c.records = c.inlineRecords[:0]
 	now := time.Now()
 	c.deadline, c.hedgeTime = now.Add(router.timeout+options.ServerWait), now
@@ -169,14 +171,11 @@ func Call[Request, Response any](ctx context.Context, router *Router, options *O
 	c.mutex.Unlock()
 	c.hedges.Wait()
 
-	options.HasUnknownEffect, options.TransferTime = c.options.HasUnknownEffect, c.transferTime
+	options.HasUnknownEffect, options.WasOverloaded, options.TransferTime = c.options.HasUnknownEffect, c.options.WasOverloaded, c.transferTime
 	if c.response == nil {
 		options.IsOverloadLasting = errcode.Has(c.finalErr, errcode.Overloaded)
 		options.IsCongested = ctx.Err() == nil && c.isCongested()
 		return nil, c.buildError(ctx)
-	}
-	if options.HedgeDelay == 0 && options.ServerWait == 0 {
-		router.hedges.RecordLatency(time.Since(now), defaultHedgeDelay)
 	}
 	options.Gateway = c.options.Gateway
 	if options.Progress != nil {
@@ -188,21 +187,25 @@ func Call[Request, Response any](ctx context.Context, router *Router, options *O
 // runAttempts is one chain of attempts, the first of which is at target. It returns once c.ctx has
 // ended or the client is closed.
 func (c *call[Request, Response]) runAttempts(target *Gateway) {
-	for backoff := time.Duration(0); ; backoff = min(max(2*backoff, minRetryBackoff), maxRetryBackoff) {
-		var overloaded *Gateway
+	for backoff, hasPaid := time.Duration(0), false; ; backoff = min(max(2*backoff, minRetryBackoff), maxRetryBackoff) {
 		var err error
 		if target != nil {
 			var response *Response
 			response, err = c.sendInOrder(target)
+			if err == nil && hasPaid {
+				c.router.Budget.RefundAttempt()
+			}
 			if isFinal := c.endAttempt(target, response, err); isFinal {
 				return
 			}
-			if errcode.Has(err, errcode.Overloaded) {
-				overloaded, backoff = target, max(backoff, minRetryBackoff)
-			}
 		}
-		failover, mayRetry := c.waitForRetry(backoff, overloaded, err)
-		if !mayRetry {
+		isOverloaded := errcode.Has(err, errcode.Overloaded)
+		if isOverloaded {
+			backoff = max(backoff, minRetryBackoff)
+		}
+		var failover *Gateway
+		failover, hasPaid = c.waitForRetry(backoff, target, err)
+		if c.ctx.Err() != nil || c.router.IsClosed() {
 			return
 		}
 		c.mutex.Lock()
@@ -218,7 +221,7 @@ func (c *call[Request, Response]) runAttempts(target *Gateway) {
 		case failover != nil && c.findRecord(failover) < 0:
 			target = failover
 			c.beginAttempt(target)
-		case overloaded != nil && c.options.IsForHome && !c.records[c.findRecord(target)].isInFlight:
+		case isOverloaded && c.options.IsForHome && !c.records[c.findRecord(target)].isInFlight:
 			c.beginAttempt(target)
 		default:
 			target = c.beginNextAttempt()
@@ -240,40 +243,41 @@ func (c *call[Request, Response]) sendInOrder(target *Gateway) (*Response, error
 	return response, err
 }
 
-// waitForRetry returns false if the call has ended. overloaded is the gateway that has just refused for
-// its load with refusal, or nil. While the budget is empty, the next attempt must go to failover.
-func (c *call[Request, Response]) waitForRetry(backoff time.Duration, overloaded *Gateway, refusal error) (failover *Gateway, mayRetry bool) {
+// waitForRetry returns when the call has ended, or may follow the attempt at previous that has failed with err. hasPaid reports
+// that the budget has paid for that. While the budget is empty, the next attempt must go to failover.
+func (c *call[Request, Response]) waitForRetry(backoff time.Duration, previous *Gateway, err error) (failover *Gateway, hasPaid bool) {
 	defer tracing.StartSpan(c.ctx, "client.retry").End()
 	var released <-chan struct{}
-	if key := (backlogKey{overloaded, c.backlogFlow}); key.flow != "" && isSaturationError(refusal) {
-		waiter := c.router.backlog.addWaiter(key, c.backlogDeadline, !errors.Is(refusal, errBehindBacklog))
+	if key := (backlogKey{previous, c.backlogFlow}); key.flow != "" && isSaturationError(err) {
+		waiter := c.router.backlog.addWaiter(key, c.backlogDeadline, !errors.Is(err, errBehindBacklog))
 		defer c.router.backlog.removeWaiter(key, waiter)
 		released = waiter.released
 	}
-	for ; ; backoff = min(4*backoff, maxBudgetBackoff) {
-		isReleased := waitForRelease(c.ctx, released, lifetime.AddJitter(backoff))
-		if c.ctx.Err() != nil || c.router.IsClosed() {
+	isOverloaded := errcode.Has(err, errcode.Overloaded)
+	for ; ; backoff = min(max(4*backoff, minRetryBackoff), maxRetryBackoff) {
+		// A node that cannot be reached has done no work, so only the repetition of a reply adds load.
+		if waitForRelease(c.ctx, released, lifetime.AddJitter(backoff)) || c.ctx.Err() != nil || c.router.IsClosed() || !isOverloaded && !isReply(err) {
 			return nil, false
 		}
-		if isReleased || overloaded == nil || c.router.takeRetry(&overloaded.budget) {
+		if c.router.Budget.TakeAttempt() {
 			return nil, true
 		}
-		if failover = c.pickFailover(overloaded); failover != nil {
-			return failover, true
+		if failover, isGivingUp := c.pickFailover(previous, isOverloaded); failover != nil || isGivingUp {
+			return failover, false
 		}
 	}
 }
 
-// pickFailover returns an untried commit gateway without a recent overload, or nil.
-func (c *call[Request, Response]) pickFailover(overloaded *Gateway) *Gateway {
+// pickFailover returns an untried commit gateway without a recent overload, if the fault may be that of refuser alone.
+func (c *call[Request, Response]) pickFailover(refuser *Gateway, isOverloaded bool) (failover *Gateway, isGivingUp bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.options.IsForHome && overloaded.IsUsable() {
-		return nil
+	if isOverloaded && (!c.options.IsForHome || !refuser.IsUsable()) || !isOverloaded && len(c.records) == 1 {
+		failover = c.router.pickBest(func(candidate *Gateway) bool {
+			return candidate.getRank() == rankCommitGateway && !candidate.hasRecentOverload() && c.findRecord(candidate) < 0
+		})
 	}
-	return c.router.pickBest(func(candidate *Gateway) bool {
-		return candidate.getRank() == rankCommitGateway && !candidate.hasRecentOverload() && c.findRecord(candidate) < 0
-	})
+	return failover, c.isGivingUp(time.Now())
 }
 
 func (c *call[Request, Response]) findRecord(target *Gateway) int {
@@ -282,7 +286,7 @@ func (c *call[Request, Response]) findRecord(target *Gateway) int {
 
 // beginAttempt requires c.mutex.
 func (c *call[Request, Response]) beginAttempt(target *Gateway) {
-	record := attemptRecord{gateway: target, isInFlight: true}
+	record := attemptRecord{gateway: target, isInFlight: true, startTime: time.Now()}
 	if index := c.findRecord(target); index >= 0 {
 		record.err = c.records[index].err
 		c.records = slices.Delete(c.records, index, index+1)
@@ -363,8 +367,8 @@ func (c *call[Request, Response]) endAttempt(target *Gateway, response *Response
 	record.isInFlight = false
 	if err == nil {
 		target.successCount.Add(1)
-		target.budget.recordSuccess()
-		c.router.budget.recordSuccess()
+		c.router.Budget.RecordSuccess()
+		c.recordLatency(record)
 		if hints, hasHints := any(response).(routingHints); hasHints {
 			c.router.applyHints(target, hints)
 		}
@@ -382,6 +386,7 @@ func (c *call[Request, Response]) endAttempt(target *Gateway, response *Response
 	isGatewayOverloaded := code == errcode.Overloaded && !errcode.From(err).IsLasting
 	if isGatewayOverloaded {
 		target.overloadTime.Store(new(time.Now()))
+		c.options.WasOverloaded = true
 	}
 	isUnknown := hasUnknownEffect(err)
 	c.options.HasUnknownEffect = c.options.HasUnknownEffect || isUnknown

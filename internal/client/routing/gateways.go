@@ -9,7 +9,7 @@ import (
 
 	"github.com/palisade-docs/quire/internal/base/lifetime"
 	"github.com/palisade-docs/quire/internal/rpc/api"
-	"github.com/palisade-docs/quire/internal/rpc/pacing"
+	"github.com/palisade-docs/quire/internal/rpc/hedge"
 	"github.com/palisade-docs/quire/internal/rpc/transport"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
@@ -27,7 +27,7 @@ const (
 	// minRedialInterval spaces the connections to an address that may be a load balancer.
 	minRedialInterval = time.Second
 	// overloadDuration is how long a gateway counts as overloaded after such a refusal.
-	overloadDuration = 2 * maxBudgetBackoff
+	overloadDuration = 4 * time.Second
 	// otherMemberInterval spaces a client's attempts at other members while commit gateways are reachable.
 	otherMemberInterval = 50 * time.Millisecond
 	// After commitGatewayAttemptCount gateways have failed a call, it alternates between commit gateways
@@ -71,10 +71,9 @@ type Gateway struct {
 	hasFailedProbe atomic.Bool
 	// successCount distinguishes a busy gateway from a stalled one.
 	successCount atomic.Uint64
-	budget       retryBudget
 	// overloadTime is the time of the last overloaded reply, or nil.
 	overloadTime atomic.Pointer[time.Time]
-	latencies    [callKindCount]pacing.Latency
+	latencies    [callKindCount]hedge.Latency
 	// lostTrialTime is when a trial at another gateway last overtook a transfer, or nil.
 	lostTrialTime atomic.Pointer[time.Time]
 	// isAdvertised is set if the address is known to be that of one member.

@@ -114,14 +114,14 @@ func (c *call[Request, Response]) isHedgeDue(now time.Time) bool {
 	case isSmall && !c.busyTime.Equal(now) && !newest.gateway.IsUsable() && c.hasUsableAlternative():
 		return true
 	case now.Sub(c.busyTime) < checkInterval-earlyCheckInterval:
-		return !c.options.IsForHome && elapsed >= c.options.ServerWait+busyHedgeFactor*c.options.HedgeDelay && c.router.takeRetry(&newest.gateway.budget)
+		return !c.options.IsForHome && elapsed >= c.options.ServerWait+busyHedgeFactor*c.options.HedgeDelay && c.router.Budget.TakeAttempt()
 	case !newest.gateway.peer.IsHealthy():
 		return elapsed >= c.options.HedgeDelay/4
 	case c.options.IsForHome && newest.gateway.IsOtherMember() && elapsed < busyHedgeFactor*c.options.HedgeDelay:
 		// It answers pings, and would refuse if it were isolated. A gateway would forward the hedge to it.
 		return false
 	default:
-		return elapsed >= c.options.ServerWait+c.options.HedgeDelay && c.router.takeRetry(&newest.gateway.budget)
+		return elapsed >= c.options.ServerWait+c.options.HedgeDelay && c.router.Budget.TakeAttempt()
 	}
 }
 

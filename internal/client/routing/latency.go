@@ -52,10 +52,21 @@ func (c *call[Request, Response]) measureAttempts(first *Gateway, kind CallKind)
 		c.runAttempts(first)
 		return
 	}
-	first.latencies[kind].MeasureCall(func() bool {
-		c.runAttempts(first)
-		c.mutex.Lock()
-		defer c.mutex.Unlock()
-		return c.response == nil || c.options.Gateway == first
-	})
+	latency, startTime := &first.latencies[kind], time.Now()
+	latency.BeginCall(startTime)
+	c.runAttempts(first)
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.response == nil || c.options.Gateway == first {
+		latency.EndCall(time.Since(startTime))
+	} else {
+		latency.FailCall()
+	}
+}
+
+// recordLatency takes an attempt that has succeeded. It requires c.mutex.
+func (c *call[Request, Response]) recordLatency(record *attemptRecord) {
+	if !c.earlyCheckEndTime.IsZero() && c.options.ServerWait == 0 {
+		c.router.policies[c.options.Kind].RecordLatency(time.Since(record.startTime))
+	}
 }

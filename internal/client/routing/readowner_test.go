@@ -41,7 +41,7 @@ func TestOnlyRefusedReadsMoveAFolderFromItsOwner(t *testing.T) {
 		router.setEndpoints(endpoints)
 		owner := router.PickReadGateway("folder/")
 		for _, gateway := range router.list.Load().preferred {
-			gateway.latencies[KindRead].MeasureCall(func() bool { return lifetime.Sleep(t.Context(), time.Microsecond) })
+			gateway.latencies[KindRead].EndCall(time.Microsecond)
 		}
 		if refuseFirstAttempt(t, router, owner, KindUnmeasured, &quirev1.SearchRequest{}); router.PickReadGateway("folder/") != owner {
 			t.Error("the reads left the owner after a refused search")

@@ -10,6 +10,7 @@ import (
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/lifetime"
 	"github.com/palisade-docs/quire/internal/rpc/api"
+	"github.com/palisade-docs/quire/internal/rpc/hedge"
 	"github.com/palisade-docs/quire/internal/rpc/transport"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
@@ -26,6 +27,8 @@ type Router struct {
 	ClusterID string
 	// ReadWindowMs is the cluster's setting as a node last reported it, or 0.
 	ReadWindowMs atomic.Uint64
+	// Budget pays for all of the client's hedges, and for its retries after a reply.
+	Budget hedge.Budget
 
 	pool    *transport.Pool
 	tasks   *lifetime.Group
@@ -38,11 +41,10 @@ type Router struct {
 	refreshRequests  chan struct{}
 	locations        atomic.Pointer[shardLocations]
 	locationRequests lifetime.Signal
-	budget           retryBudget
 	backlog          backlog
 	trials           trialLimiter
 	reads            readCounter
-	hedges           transport.HedgePolicy
+	policies         [callKindCount]hedge.Policy
 	// gatewayAnswerTime is when a commit gateway last served a read or a commit, since readSliceOrigin, or 0.
 	gatewayAnswerTime atomic.Int64
 	// slowTransferTime is when a transfer that has outlasted the timeout last made progress, or nil.
@@ -100,6 +102,16 @@ func (r *Router) Connect(ctx context.Context, shouldDiscover bool) error {
 
 // IsClosed reports whether the client's tasks have been stopped.
 func (r *Router) IsClosed() bool { return r.tasks.GetContext().Err() != nil }
+
+// WaitForBudget takes an attempt from the budget. It returns false if ctx ends first, or the client is closed.
+func (r *Router) WaitForBudget(ctx context.Context) bool {
+	for !r.Budget.TakeAttempt() {
+		if r.IsClosed() || !lifetime.Sleep(ctx, lifetime.AddJitter(maxRetryBackoff)) {
+			return false
+		}
+	}
+	return true
+}
 
 // PickCommitGateway returns current if that is a commit gateway. Otherwise the calls that begin within
 // one readSliceDuration get the same one, where they share packets, a read round and a batch. The slices

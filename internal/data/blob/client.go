@@ -19,7 +19,7 @@ import (
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/data/blob/blobpb"
 	"github.com/palisade-docs/quire/internal/data/slicerelay"
-	"github.com/palisade-docs/quire/internal/rpc/transport"
+	"github.com/palisade-docs/quire/internal/rpc/hedge"
 )
 
 const (
@@ -53,8 +53,8 @@ type Client struct {
 	fetchedBatches largeBatchBudget
 
 	// A member that is slow on one lane stays eligible on the other.
-	bundleLane, bulkLane writeLane
-	readHedges           transport.HedgePolicy
+	bundleLane, bulkLane       writeLane
+	readHedges, bulkReadHedges hedge.Hedger
 
 	hintAdded lifetime.Signal
 	hintMutex sync.Mutex

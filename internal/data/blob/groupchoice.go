@@ -4,20 +4,19 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/palisade-docs/quire/internal/cluster/placement"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
+	"github.com/palisade-docs/quire/internal/rpc/hedge"
 	"github.com/palisade-docs/quire/internal/storage/disk"
 )
 
 const (
-	// A write is hedged after minHedgeDelay plus the time that its bytes take at hedgeBytesPerSecond.
-	// When all writes are slow the delay follows their latency, since a hedge would only add load.
-	minHedgeDelay       = 40 * time.Millisecond
-	maxHedgeDelay       = 2 * time.Second
+	// A write is hedged once it is late by writeAllowance plus the time that its bytes take at hedgeBytesPerSecond.
+	// A hedge stores further copies, and a bundle group's spare member covers shorter delays.
+	writeAllowance      = 30 * time.Millisecond
 	hedgeBytesPerSecond = 100 << 20
 	// overBudgetStragglerDivisor leaves each member one full chunk.
 	overBudgetStragglerDivisor = 16
@@ -57,8 +56,7 @@ type writeLane struct {
 	maxStragglerBytes int
 	// While stragglerBytes exceeds stragglerBudgetBytes, that bound is lower by overBudgetStragglerDivisor.
 	stragglerBudgetBytes int
-	// meanLatency is a moving average over successful attempts, in nanoseconds.
-	meanLatency atomic.Int64
+	hedger               hedge.Hedger
 
 	// mutex guards members, and the mutable fields of the lane's memberCalls.
 	mutex   sync.Mutex
@@ -100,18 +98,6 @@ func (l *writeLane) isResponsive(id topology.NodeID, now time.Time) bool {
 	defer l.mutex.Unlock()
 	member := l.getMember(id)
 	return member.overdueCount == 0 && !l.hasReachedStragglerLimit(member) && !now.Before(member.avoidUntil)
-}
-
-func (l *writeLane) getHedgeDelay(byteCount int) time.Duration {
-	transferTime := time.Duration(byteCount) * time.Second / hedgeBytesPerSecond
-	return min(max(minHedgeDelay+transferTime, 3*time.Duration(l.meanLatency.Load())), maxHedgeDelay)
-}
-
-// recordLatency caps the sample, so that one stall does not delay later hedges. Concurrent calls may
-// lose a sample.
-func (l *writeLane) recordLatency(latency, hedgeDelay time.Duration) {
-	mean := l.meanLatency.Load()
-	l.meanLatency.Store(mean + (int64(min(latency, hedgeDelay))-mean)/8)
 }
 
 // recordCallLatency makes writes avoid member if it is much slower than the others. The caller holds

@@ -14,6 +14,7 @@ import (
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/data/blob/blobpb"
+	"github.com/palisade-docs/quire/internal/rpc/hedge"
 	"github.com/palisade-docs/quire/internal/rpc/transport"
 )
 
@@ -103,7 +104,7 @@ func (c *Client) confirmPage(ctx context.Context, group *topologypb.BlobGroup, c
 	request := &blobpb.FetchRequest{GroupId: group.Id, Kind: blobpb.Kind_KIND_CHUNK, Ids: appendItemIDs(nil, unconfirmedIDs...)}
 	var mutex sync.Mutex
 	reliableAnswerCount := 0
-	_, err = transport.HedgeWithPolicy(ctx, &c.readHedges, len(holders), readHedgeDelay, func(ctx context.Context, index int) (struct{}, error) {
+	_, err = hedge.Run(ctx, &c.readHedges, len(holders), readAllowance, func(ctx context.Context, index int) (struct{}, error) {
 		response, err := findMissingMethod.Call(ctx, c.env.Peers.GetPeer(holders[index]), request)
 		if err != nil {
 			return struct{}{}, err

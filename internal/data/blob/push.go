@@ -23,7 +23,7 @@ func (h *Holder) wasRecentlyAskedForBundles() bool {
 // distributeBatch sends the slices of batch toward their readers. stored is its compressed encoding.
 func (c *Client) distributeBatch(batchID uint64, batch Batch, batchBytes int, stored []byte, holders []topology.NodeID) {
 	switch {
-	case c.SliceRelay.TrySendBatch(batchID, batch.Bundles, batch.Recipients, time.Duration(c.bundleLane.meanLatency.Load())):
+	case c.SliceRelay.TrySendBatch(batchID, batch.Bundles, batch.Recipients, c.bundleLane.hedger.GetMedian()):
 	case c.local.wasRecentlyAskedForBundles() && batchBytes <= maxBundleLaneBytes:
 		c.pushWholeBatch(batchID, batch, stored, holders)
 	default:

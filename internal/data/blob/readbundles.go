@@ -169,7 +169,7 @@ func (c *Client) fetchBundles(ctx context.Context, refs []object.BundleRef, rang
 		c.metrics.fetchedBundles.Add(float64(len(indexesByGroup[groupID])))
 		for indexes := range slices.Chunk(indexesByGroup[groupID], maxLocationsPerFetch) {
 			fetch := &bundleFetch{groupID: groupID, refs: refs, ranges: ranges, indexes: indexes, bundles: bundles, remainingBytes: remainingBytes, allowsBulk: allowsBulk && position == 0, budget: c.fetchedBatches}
-			fetchers.Go(func() error { return c.readFromHolders(ctx, groupID, readHedgeDelay, fetch.readFromHolder) })
+			fetchers.Go(func() error { return c.readFromHolders(ctx, groupID, readAllowance, fetch.readFromHolder) })
 		}
 	}
 	return fetchers.Wait()

@@ -18,12 +18,14 @@ import (
 	"github.com/palisade-docs/quire/internal/base/object"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/data/blob/blobpb"
+	"github.com/palisade-docs/quire/internal/rpc/hedge"
 	"github.com/palisade-docs/quire/internal/rpc/transport"
 	"github.com/palisade-docs/quire/internal/storage/disk"
 )
 
 const (
-	readHedgeDelay = 20 * time.Millisecond
+	// readAllowance is the hedge allowance of a call for many small items.
+	readAllowance = 10 * time.Millisecond
 	// A chunk of up to maxSmallChunkBytes is fetched on transport.LaneRead, where it shares packets with lookups and queues behind no transfer.
 	maxSmallChunkBytes = 32 << 10
 	// readTimeout bounds the calls to one holder.
@@ -74,7 +76,7 @@ func (c *Client) listHolders(ctx context.Context, groupID uint64) ([]topology.No
 
 // readFromHolders calls read for the group's other holders, hedged, until one call succeeds. read sets its timeout, and
 // reports whether the holder lacked something; after a success such holders are told to repair.
-func (c *Client) readFromHolders(ctx context.Context, groupID uint64, hedgeDelay time.Duration, read func(context.Context, *transport.Peer) (isLacking bool, err error)) error {
+func (c *Client) readFromHolders(ctx context.Context, groupID uint64, allowance time.Duration, read func(context.Context, *transport.Peer) (isLacking bool, err error)) error {
 	for startTime := time.Now(); ; {
 		epoch := c.env.View.GetState().Map.FindBlobGroup(groupID).GetEpoch()
 		holders, err := c.listHolders(ctx, groupID)
@@ -90,7 +92,7 @@ func (c *Client) readFromHolders(ctx context.Context, groupID uint64, hedgeDelay
 				holders, lacking = append(holders, c.env.NodeID), append(lacking, c.env.NodeID)
 			}
 		}
-		_, err = transport.HedgeWithPolicy(ctx, &c.readHedges, len(holders), hedgeDelay, func(ctx context.Context, index int) (struct{}, error) {
+		_, err = hedge.Run(ctx, &c.readHedges, len(holders), allowance, func(ctx context.Context, index int) (struct{}, error) {
 			isLacking, err := read(ctx, c.env.Peers.GetPeer(holders[index]))
 			if isLacking {
 				mutex.Lock()
@@ -142,11 +144,11 @@ func (c *Client) GetChunk(ctx context.Context, ref object.ChunkRef) ([]byte, err
 	var data []byte
 	var once sync.Once
 	request := &blobpb.FetchRequest{GroupId: ref.GroupID, Kind: blobpb.Kind_KIND_CHUNK, Ids: appendItemIDs(nil, id)}
-	method, hedgeDelay := fetchMethod, readHedgeDelay+time.Duration(ref.Size)*time.Second/hedgeBytesPerSecond
+	method, allowance := fetchMethod, time.Duration(ref.Size)*time.Second/hedgeBytesPerSecond
 	if ref.Size <= maxSmallChunkBytes {
 		method = fetchSmallMethod
 	}
-	err := c.readFromHolders(ctx, ref.GroupID, hedgeDelay, func(ctx context.Context, peer *transport.Peer) (bool, error) {
+	err := c.readFromHolders(ctx, ref.GroupID, allowance, func(ctx context.Context, peer *transport.Peer) (bool, error) {
 		ctx, cancel := transport.WithTransferTimeout(ctx, readTimeout, maxChunkReadTimeout)
 		defer cancel()
 		response, err := method.Call(ctx, peer, request)

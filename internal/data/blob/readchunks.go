@@ -14,7 +14,7 @@ import (
 	"github.com/palisade-docs/quire/internal/base/object"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/data/blob/blobpb"
-	"github.com/palisade-docs/quire/internal/rpc/transport"
+	"github.com/palisade-docs/quire/internal/rpc/hedge"
 	"github.com/palisade-docs/quire/internal/storage/disk"
 )
 
@@ -85,7 +85,7 @@ func (f *chunkFetch) fetchChunks(ctx context.Context, indexes []int, excluded []
 			calls.Go(func() error {
 				ctx, cancel := context.WithTimeout(ctx, readRetryWindow)
 				defer cancel()
-				_, err := transport.Hedge(ctx, 2, bulkHedgeDelay, func(ctx context.Context, attempt int) (struct{}, error) {
+				_, err := hedge.Run(ctx, &f.client.bulkReadHedges, 2, bulkHedgeDelay, func(ctx context.Context, attempt int) (struct{}, error) {
 					if attempt == 0 {
 						return struct{}{}, f.callHolder(ctx, holder, part)
 					}

@@ -105,7 +105,8 @@ func (c *Client) writeItems(ctx context.Context, lane *writeLane, kind blobpb.Ki
 }
 
 func (w *write) run(ctx context.Context, beforeSend func(*topologypb.BlobGroup)) (*attempt, error) {
-	startTime, hedgeDelay := time.Now(), w.lane.getHedgeDelay(w.byteCount)
+	transferTime := time.Duration(w.byteCount) * time.Second / hedgeBytesPerSecond
+	startTime, hedgeDelay := time.Now(), w.lane.hedger.GetDelay()+writeAllowance+transferTime
 	timer := time.NewTimer(hedgeDelay)
 	defer timer.Stop()
 	// mayUseAnyGroup admits a group without a healthy quorum, since health is only a hint.
@@ -138,14 +139,17 @@ func (w *write) run(ctx context.Context, beforeSend func(*topologypb.BlobGroup))
 				if call.isDeferred {
 					w.lane.markOvertakenMembers(call.attempt)
 				}
-				w.lane.recordLatency(time.Since(call.attempt.startTime), hedgeDelay)
+				w.lane.hedger.RecordSuccess(time.Since(call.attempt.startTime), transferTime)
 				return call.attempt, nil
 			}
 			needsAttempt, mayUseAnyGroup = isLost, false
 		case <-timer.C:
 			w.markOverdueCalls(hedgeDelay)
 			w.failedIDs = nil
-			needsAttempt, mayUseAnyGroup = true, len(w.runningIDs) == 0
+			mayUseAnyGroup = len(w.runningIDs) == 0
+			if needsAttempt = mayUseAnyGroup || w.lane.hedger.MayHedge(time.Since(startTime)); !needsAttempt {
+				timer.Reset(hedgeDelay)
+			}
 		case <-ctx.Done():
 			return nil, fmt.Errorf("%w: %w", errcode.New(errcode.Unavailable, "blob write ended before its quorum"), ctx.Err())
 		case <-w.client.tasks.GetContext().Done():

@@ -171,7 +171,7 @@ func TestReadsFailOverFromAPartitionedReplica(t *testing.T) {
 			c.Network.SetBlocked(environmenttest.GetAddress(id+1), environmenttest.GetAddress(4), true)
 			startTime := time.Now()
 			page, err := c.routers[4].List(t.Context(), version, ListOptions{Range: keyspace.FullRange})
-			if err != nil || time.Since(startTime) > 3*hedgeDelay || !storetest.AreEntriesEqual(page.Entries, c.log.model.List(version, keyspace.FullRange)) {
+			if err != nil || time.Since(startTime) > 60*time.Millisecond || !storetest.AreEntriesEqual(page.Entries, c.log.model.List(version, keyspace.FullRange)) {
 				t.Errorf("List without node %d took %v and returned %d entries; error: %v", id+1, time.Since(startTime), len(page.Entries), err)
 			}
 			c.Network.SetBlocked(environmenttest.GetAddress(id+1), environmenttest.GetAddress(4), false)

@@ -15,6 +15,7 @@ import (
 	"github.com/palisade-docs/quire/internal/cluster/environment"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
+	"github.com/palisade-docs/quire/internal/rpc/hedge"
 	"github.com/palisade-docs/quire/internal/rpc/transport"
 )
 
@@ -22,8 +23,6 @@ const (
 	// localTimeout is the wait for the local replica after which it counts as lagging. A remote read costs
 	// several local ones, so a short wait keeps saturated replicas saturated. See journal/hot-replicas.md.
 	localTimeout = 500 * time.Millisecond
-	// hedgeDelay is the shortest wait for one replica after which the next one is asked as well.
-	hedgeDelay = 20 * time.Millisecond
 	// callTimeout bounds one call, beyond the time for which it asks the replica to wait.
 	callTimeout = versionTimeout + time.Second
 	// retryWindow is the time during which a read that no replica served is routed again with the
@@ -40,7 +39,7 @@ type Router struct {
 	// missedVersion is the last version that the local replica did not reach within localTimeout.
 	// Reads do not wait for the local replica until it is there.
 	missedVersion atomic.Uint64
-	hedges        transport.HedgePolicy
+	hedges        hedge.Hedger
 	refusals      refusalTable
 }
 
@@ -143,7 +142,7 @@ func callReplicas[T any](ctx context.Context, r *Router, candidates []topology.N
 	callContext, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	var isRefused, lacksMemory atomic.Bool
-	first, err := transport.HedgeWithPolicy(callContext, &r.hedges, len(candidates), hedgeDelay, func(ctx context.Context, index int) (answer, error) {
+	first, err := hedge.Run(callContext, &r.hedges, len(candidates), 0, func(ctx context.Context, index int) (answer, error) {
 		if r.refusals.isRefusing(candidates[index]) {
 			isRefused.Store(true)
 			return answer{}, errBacklogged

@@ -13,7 +13,7 @@ import (
 	"github.com/palisade-docs/quire/internal/cluster/environment"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/ordering/feed/feedpb"
-	"github.com/palisade-docs/quire/internal/rpc/transport"
+	"github.com/palisade-docs/quire/internal/rpc/hedge"
 )
 
 const (
@@ -34,7 +34,7 @@ type fetcher struct {
 	env        environment.Environment
 	relays     relayCache
 	lastRanges atomic.Pointer[namedRanges]
-	hedges     transport.HedgePolicy
+	hedges     hedge.Hedger
 
 	mutex               sync.Mutex
 	substitute          topology.NodeID
@@ -64,7 +64,7 @@ func (f *fetcher) recordCurrentProbe() {
 	f.remainingProbeCount = max(f.remainingProbeCount-1, 0)
 }
 
-// fetchPage asks the node's relay, and a further voter after each failure or hedgeDelay. It does not verify Content.
+// fetchPage asks the node's relay, and a further voter after each failure, or once that is late and hedgeDelay has passed. It does not verify Content.
 func (f *fetcher) fetchPage(ctx context.Context, read Request, hedgeDelay time.Duration) (Page, error) {
 	state, after := f.env.View.GetState(), read.After
 	voters, ranges := f.orderVoters(state), f.nameRanges(read.Ranges)
@@ -77,7 +77,7 @@ func (f *fetcher) fetchPage(ctx context.Context, read Request, hedgeDelay time.D
 		*feedpb.FetchResponse
 		voterIndex int
 	}
-	result, err := transport.HedgeWithPolicy(ctx, &f.hedges, len(voters), hedgeDelay, func(ctx context.Context, index int) (answer, error) {
+	result, err := hedge.Run(ctx, &f.hedges, len(voters), max(0, hedgeDelay-f.hedges.GetDelay()), func(ctx context.Context, index int) (answer, error) {
 		response, err := f.callVoter(ctx, voters[index], request, ranges)
 		if err == nil && response.Through <= after && after < state.Watermarks.Version {
 			err = errcode.New(errcode.Unavailable, "voter %d has not reached version %d", voters[index], state.Watermarks.Version)

@@ -9,7 +9,6 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/palisade-docs/quire/internal/base/clock"
-	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/lifetime"
 	"github.com/palisade-docs/quire/internal/cluster/environment"
@@ -47,7 +46,7 @@ type Client struct {
 	// proposedBytes is charged each batch's size times the number of gateways.
 	proposedBytes     *semaphore.Weighted
 	isAwaitingSummary atomic.Bool
-	// witnessLatencies maps the id of a voter to a *pacing.Latency.
+	// witnessLatencies maps the id of a voter to a *hedge.Latency.
 	witnessLatencies sync.Map
 	// RestoreFenceEpoch is the epoch of a map that has the restore fences of every version known to the Client.
 	RestoreFenceEpoch atomic.Uint64
@@ -89,7 +88,7 @@ func (c *Client) Certify(ctx context.Context, batch []byte, appendDeadline time.
 		waitContext, cancel := context.WithTimeout(ctx, callTimeout)
 		defer cancel()
 		if c.proposedBytes.Acquire(waitContext, weight) != nil {
-			return nil, 0, errcode.New(errcode.Unavailable, "this node cannot reach a leader with a majority in time: earlier proposals are still waiting")
+			return nil, 0, c.ExplainQueueTimeout("earlier proposals are still waiting for the leader")
 		}
 	}
 	defer c.proposedBytes.Release(weight)

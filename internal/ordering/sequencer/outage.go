@@ -64,3 +64,12 @@ func (d *outageDetector) getTimeoutDuration(now time.Time) time.Duration {
 func (c *Client) DescribeOutage(refusal *errcode.Error) error {
 	return c.leader.describeOutage(refusal)
 }
+
+// ExplainQueueTimeout returns the error of a request that has waited in vain behind other commits. That is Overloaded,
+// unless they wait for a leader that this node has lost.
+func (c *Client) ExplainQueueTimeout(cause string) error {
+	if c.leader.getStallDuration() < callTimeout && c.leader.outage.getTimeoutDuration(time.Now()) == 0 {
+		return errcode.New(errcode.Overloaded, "%s", cause)
+	}
+	return c.DescribeOutage(errcode.New(errcode.Unavailable, "this node cannot reach a leader with a majority in time: %s", cause))
+}

@@ -10,6 +10,7 @@ import (
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/ordering/sequencer/sequencerpb"
+	"github.com/palisade-docs/quire/internal/rpc/hedge"
 	"github.com/palisade-docs/quire/internal/rpc/pacing"
 	"github.com/palisade-docs/quire/internal/rpc/transport"
 )
@@ -121,20 +122,23 @@ func (c *Client) chooseWitnesses(leaderID topology.NodeID) []topology.NodeID {
 	return followers[:len(voters)/2]
 }
 
-func (c *Client) getWitnessLatency(id topology.NodeID) *pacing.Latency {
+func (c *Client) getWitnessLatency(id topology.NodeID) *hedge.Latency {
 	latency, isKnown := c.witnessLatencies.Load(id)
 	if !isKnown {
-		latency, _ = c.witnessLatencies.LoadOrStore(id, new(pacing.Latency))
+		latency, _ = c.witnessLatencies.LoadOrStore(id, new(hedge.Latency))
 	}
-	return latency.(*pacing.Latency)
+	return latency.(*hedge.Latency)
 }
 
 func (c *Client) askWitness(ctx context.Context, id, leaderID topology.NodeID) witnessAnswer {
-	answer := witnessAnswer{id: id}
-	c.getWitnessLatency(id).MeasureCall(func() bool {
-		answer.response = c.leader.askVoter(ctx, id)
-		return answer.response.GetLeaderId() == leaderID && answer.response.WaitReason == ""
-	})
+	latency, startTime := c.getWitnessLatency(id), time.Now()
+	latency.BeginCall(startTime)
+	answer := witnessAnswer{id: id, response: c.leader.askVoter(ctx, id)}
+	if answer.response.GetLeaderId() == leaderID && answer.response.WaitReason == "" {
+		latency.EndCall(time.Since(startTime))
+	} else {
+		latency.FailCall()
+	}
 	return answer
 }
 

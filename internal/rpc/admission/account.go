@@ -41,6 +41,8 @@ type account struct {
 	advancedAt time.Time
 	// holdTime is a moving average over the tickets that had to wait.
 	holdTime time.Duration
+	// lossRate is the recent fraction of the waiters and holders whose callers gave up.
+	lossRate float64
 }
 
 // addHeldCost returns the part of cost that lies within share.
@@ -76,7 +78,7 @@ func (t *accountTable) findOrAdd(key uint64) (found *account, isAdded bool) {
 	if t.accounts == nil {
 		t.accounts = map[uint64]*account{}
 	}
-	found.key, found.holdTime, t.accounts[key] = key, 0, found
+	found.key, found.holdTime, found.lossRate, t.accounts[key] = key, 0, 0, found
 	return found, true
 }
 

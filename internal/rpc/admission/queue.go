@@ -27,6 +27,8 @@ type Queue struct {
 	HasExpiry bool
 	// MinExpiry, unless it is 0, replaces those 50 ms.
 	MinExpiry time.Duration
+	// isAdaptive marks the Queue of a Controller, which changes Capacity and MinExpiry under mutex. All its costs are 1.
+	isAdaptive bool
 
 	mutex    sync.Mutex
 	heldCost int64
@@ -56,6 +58,7 @@ func (t Ticket) GetCost() int64 { return t.cost }
 
 // Usage is the state of a Queue, for metrics.
 type Usage struct {
+	Capacity     int64
 	HeldCost     int64
 	WaiterCount  int
 	RefusalCount uint64
@@ -65,7 +68,7 @@ type Usage struct {
 func (q *Queue) GetUsage() Usage {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	return Usage{HeldCost: q.heldCost, WaiterCount: q.waiterCount, RefusalCount: q.refusalCount}
+	return Usage{Capacity: q.Capacity, HeldCost: q.heldCost, WaiterCount: q.waiterCount, RefusalCount: q.refusalCount}
 }
 
 // GetMaxCost returns the highest cost of one ticket. A higher one fails with TooLarge.
@@ -119,7 +122,8 @@ func (q *Queue) Release(ticket Ticket) {
 		return
 	}
 	if ticket.waiter != nil {
-		ticket.flow.holdTime += (min(time.Since(ticket.waiter.admittedAt), q.MaxDelay) - ticket.flow.holdTime) / 4
+		holdTime := time.Since(ticket.waiter.admittedAt)
+		ticket.flow.holdTime += (min(holdTime, cmp.Or(q.MaxDelay, holdTime)) - ticket.flow.holdTime) / 4
 	}
 	q.addCost(ticket.flow, ticket.period, -ticket.cost)
 	q.dispatchWaiters()
@@ -203,7 +207,8 @@ func (q *Queue) openAccount(flow Flow) *account {
 // alone, so that it cannot keep out the others.
 func (q *Queue) addCost(owner *account, period uint64, cost int64) {
 	flowShare, principalShare := int64(math.MaxInt64), int64(math.MaxInt64)
-	if q.HasExpiry {
+	// The shares of a Controller change while its tickets are held, so it counts them in full.
+	if q.HasExpiry && !q.isAdaptive {
 		flowShare, principalShare = q.Capacity-q.Capacity*2/(reserveDivisor+2), q.Capacity-q.Capacity/(reserveDivisor+1)
 	}
 	owner.periodCosts[period%2] += cost

@@ -28,7 +28,7 @@ func (w *waiter) missesDeadline(endTime time.Time) bool {
 
 // WaitForAdmission returns a ticket, or else TooLarge, Overloaded or the error of ctx. It refuses at
 // once if a request ahead has waited for half of MaxDelay, and as soon as the work cannot end by
-// the deadline of ctx. A queue without MaxDelay never returns Overloaded.
+// the deadline of ctx. A Controller refuses no arrival, and another queue without MaxDelay never returns Overloaded.
 func (q *Queue) WaitForAdmission(ctx context.Context, flow Flow, cost int64) (Ticket, error) {
 	deadline, _ := ctx.Deadline()
 	return q.WaitWithDeadline(ctx, flow, cost, deadline)
@@ -103,6 +103,9 @@ func (q *Queue) waitInQueue(ctx context.Context, queued *waiter) (Ticket, error)
 	if queued.element == nil {
 		return queued.ticket, queued.err
 	}
+	if err != nil {
+		queued.flow.recordDeparture(true)
+	}
 	q.removeWaiter(queued)
 	q.dispatchWaiters()
 	if err == nil {
@@ -123,7 +126,9 @@ func (q *Queue) admitOrEnqueue(flow Flow, cost int64, deadline time.Time) (Ticke
 	}
 	defer q.updateAccount(owner)
 	queued := &waiter{cost: cost, queuedAt: time.Now(), flow: owner}
-	if q.MaxDelay > 0 {
+	if q.isAdaptive {
+		queued.deadline = deadline
+	} else if q.MaxDelay > 0 {
 		queued.deadline = deadline
 		if delay := q.estimateDelay(queued); delay > q.MaxDelay/2 || queued.missesDeadline(queued.queuedAt.Add(delay+owner.holdTime)) {
 			return Ticket{}, nil, q.refuseRequest("has a delay of " + delay.Round(time.Millisecond).String())
@@ -170,8 +175,10 @@ func (q *Queue) removeWaiter(removed *waiter) {
 func (q *Queue) dispatchWaiters() {
 	for len(q.waitingPrincipals) > 0 && q.hasRoom(q.waitingPrincipals[0].rank) {
 		owner, now := q.waitingPrincipals[0].waitingFlows[0], time.Now()
-		next := owner.getFirstWaiter()
-		if next.missesDeadline(now.Add(owner.holdTime)) {
+		next := q.getNextWaiter(owner, now)
+		// A Controller tries every waiter that has half of its time left, or a long holdTime would never be measured again.
+		isLate := next.missesDeadline(now.Add(owner.holdTime)) && (!q.isAdaptive || next.missesDeadline(now.Add(now.Sub(next.queuedAt))))
+		if owner.recordDeparture(isLate); isLate {
 			next.err = q.refuseRequest("delayed the request until it could not meet its deadline")
 		} else {
 			q.sequence++

@@ -66,13 +66,6 @@ func BenchmarkCallOverTLS(b *testing.B) {
 	}
 }
 
-func BenchmarkHedge(b *testing.B) {
-	b.ReportAllocs()
-	for b.Loop() {
-		_, _ = Hedge(b.Context(), 3, time.Second, func(context.Context, int) (int, error) { return 0, nil })
-	}
-}
-
 // BenchmarkIdleConnections reports the heap and stack memory of both ends of an idle connection.
 func BenchmarkIdleConnections(b *testing.B) {
 	const connectionCount = 400

@@ -16,7 +16,10 @@ func RegisterQueues(registerer prometheus.Registerer, queues ...*admission.Queue
 		labels := prometheus.Labels{"queue": strings.ReplaceAll(queue.Name, " ", "_")}
 		factory.NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "quire_admission_utilization", Help: "Fraction of a queue's capacity that admitted work holds.", ConstLabels: labels,
-		}, func() float64 { return float64(queue.GetUsage().HeldCost) / float64(queue.Capacity) })
+		}, func() float64 {
+			usage := queue.GetUsage()
+			return float64(usage.HeldCost) / float64(usage.Capacity)
+		})
 		registerWaiters(factory, labels, queue.GetUsage)
 	}
 }

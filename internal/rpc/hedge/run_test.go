@@ -1,4 +1,4 @@
-package transport
+package hedge
 
 import (
 	"context"
@@ -10,7 +10,13 @@ import (
 	"time"
 )
 
-func TestHedge(t *testing.T) {
+func newHedger(delay time.Duration) *Hedger {
+	hedger := new(Hedger)
+	hedger.tail.nanoseconds.Store(int64(delay))
+	return hedger
+}
+
+func TestRun(t *testing.T) {
 	type behavior struct {
 		latencyMs  int
 		shouldFail bool
@@ -39,7 +45,7 @@ func TestHedge(t *testing.T) {
 				var mutex sync.Mutex
 				var startTimesMs []int64
 				startTime := time.Now()
-				outcome, err := Hedge(ctx, len(testCase.attempts), 10*time.Millisecond, func(ctx context.Context, index int) (string, error) {
+				outcome, err := Run(ctx, newHedger(10*time.Millisecond), len(testCase.attempts), 0, func(ctx context.Context, index int) (string, error) {
 					mutex.Lock()
 					startTimesMs = append(startTimesMs, time.Since(startTime).Milliseconds())
 					mutex.Unlock()

@@ -1,4 +1,4 @@
-package pacing
+package hedge
 
 import (
 	"testing"
@@ -10,10 +10,12 @@ func TestLatencyFollowsRepliesSilenceAndFailures(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var latency Latency
 		callPeer := func(duration time.Duration, isAnswered bool) {
-			latency.MeasureCall(func() bool {
-				time.Sleep(duration)
-				return isAnswered
-			})
+			latency.BeginCall(time.Now())
+			if time.Sleep(duration); isAnswered {
+				latency.EndCall(duration)
+			} else {
+				latency.FailCall()
+			}
 		}
 		expectEstimate := func(expected time.Duration) {
 			t.Helper()

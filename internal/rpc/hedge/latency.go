@@ -1,8 +1,10 @@
-package pacing
+package hedge
 
 import (
 	"sync"
 	"time"
+
+	"github.com/palisade-docs/quire/internal/rpc/pacing"
 )
 
 // latencyLifetime after its last reply a peer counts as fast, so that it is tried again.
@@ -11,32 +13,35 @@ const latencyLifetime = time.Second
 // Latency estimates the duration of the next call to one of several equivalent peers. See journal/fastest-peers.md.
 type Latency struct {
 	mutex     sync.Mutex
-	mean      MeanDuration
+	mean      pacing.MeanDuration
 	replyTime time.Time
 	// unansweredTime is the start of the first call since replyTime, or zero.
 	unansweredTime time.Time
 }
 
-// MeasureCall runs call and records its duration. A failure counts as a slow reply.
-func (l *Latency) MeasureCall(call func() (isAnswered bool)) {
-	startTime := time.Now()
+// BeginCall takes the start of a call, which EndCall must follow.
+func (l *Latency) BeginCall(startTime time.Time) {
 	l.mutex.Lock()
+	defer l.mutex.Unlock()
 	if l.unansweredTime.IsZero() {
 		l.unansweredTime = startTime
 	}
-	l.mutex.Unlock()
-	duration := latencyLifetime
-	if call() {
-		duration = time.Since(startTime)
-	}
+}
+
+// EndCall records the duration of a call.
+func (l *Latency) EndCall(duration time.Duration) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if time.Since(l.replyTime) > latencyLifetime {
-		l.mean.nanoseconds.Store(0)
+	now := time.Now()
+	if now.Sub(l.replyTime) > latencyLifetime {
+		l.mean = pacing.MeanDuration{}
 	}
 	l.mean.AddSample(duration)
-	l.replyTime, l.unansweredTime = time.Now(), time.Time{}
+	l.replyTime, l.unansweredTime = now, time.Time{}
 }
+
+// FailCall is EndCall for a call that the peer has not served. It counts as a slow reply.
+func (l *Latency) FailCall() { l.EndCall(latencyLifetime) }
 
 // GetEstimate returns the mean of the recent calls, or the time for which the peer has been silent if that is longer.
 func (l *Latency) GetEstimate(now time.Time) (estimate time.Duration) {

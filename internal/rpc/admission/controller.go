@@ -1,0 +1,106 @@
+package admission
+
+import (
+	"context"
+	"time"
+)
+
+const (
+	// A Controller counts work for at least minControllerExpiry, or twice the median latency. Work that takes longer
+	// waits for something else than capacity, such as its caller's function, a lease or a failed shard.
+	minControllerExpiry = 250 * time.Millisecond
+	maxControllerExpiry = 2 * time.Second
+	// A flow's newest waiter goes first while over maxLossRate of its last lossSmoothingCount requests were given up.
+	maxLossRate        = 0.15
+	lossSmoothingCount = 32
+)
+
+// Controller is the entrance of transactions: a Queue whose capacity follows their measured latency. Each Go client and each
+// node has one. The excess of an overload thus waits before any work is done for it, and what is admitted runs at nearly its
+// usual speed.
+//
+// Waiters go in order of arrival while that fails none. Once callers give up, or the oldest has used half of its time,
+// the newest go first, since only they can still succeed.
+type Controller struct {
+	Queue
+	// limit is guarded by the mutex of Queue.
+	limit limit
+}
+
+// NewController returns a Controller that admits initialCount requests before it has a measurement. maxDelay is Queue.MaxDelay.
+func NewController(name string, initialCount int64, maxDelay time.Duration) *Controller {
+	return &Controller{
+		Queue: Queue{Name: name, Capacity: initialCount, MaxDelay: maxDelay, HasExpiry: true, MinExpiry: minControllerExpiry, isAdaptive: true},
+		limit: limit{initial: float64(initialCount), value: float64(initialCount)},
+	}
+}
+
+// RecordLatency takes a request that began at startTime and has just been served. Its duration must depend only on the load.
+func (c *Controller) RecordLatency(startTime time.Time) { c.addSample(startTime, false) }
+
+// RecordRefusal takes such a request that the next stage has refused for its load.
+func (c *Controller) RecordRefusal(startTime time.Time) { c.addSample(startTime, true) }
+
+// RecordTimeout takes such a request whose caller has given up. That says nothing about the load if it was early.
+func (c *Controller) RecordTimeout(startTime time.Time) {
+	c.mutex.Lock()
+	isLate := time.Since(startTime) > c.limit.getTargetLatency()
+	c.mutex.Unlock()
+	if isLate {
+		c.addSample(startTime, true)
+	}
+}
+
+// RecordOutage undoes the reductions, since the callers that wait should learn soon of an outage that no load causes.
+func (c *Controller) RecordOutage() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.limit.value = max(c.limit.value, c.limit.initial)
+	c.applyLimit()
+}
+
+func (c *Controller) addSample(startTime time.Time, isLost bool) {
+	now := time.Now()
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.limit.addSample(startTime, now, isLost, c.waiterCount > 0) {
+		c.applyLimit()
+	}
+}
+
+// applyLimit requires the mutex.
+func (c *Controller) applyLimit() {
+	c.Capacity, c.MinExpiry = int64(c.limit.value), min(max(2*c.limit.medianLatency, minControllerExpiry), maxControllerExpiry)
+	c.dispatchWaiters()
+}
+
+// ReleaseAfterCall is Release for work that ran under ctx, and counts it as lost if its caller has given up.
+func (c *Controller) ReleaseAfterCall(ctx context.Context, ticket Ticket) {
+	if ctx.Err() != nil && ticket.cost > 0 {
+		c.mutex.Lock()
+		if !c.isExpired(ticket) {
+			ticket.flow.recordDeparture(true)
+		}
+		c.mutex.Unlock()
+	}
+	c.Release(ticket)
+}
+
+func (a *account) recordDeparture(isLost bool) {
+	if a.lossRate -= a.lossRate / lossSmoothingCount; isLost {
+		a.lossRate += 1.0 / lossSmoothingCount
+	}
+}
+
+// getNextWaiter returns the waiter of owner that q admits next. It requires q.mutex.
+func (q *Queue) getNextWaiter(owner *account, now time.Time) *waiter {
+	oldest := owner.getFirstWaiter()
+	if !q.isAdaptive {
+		return oldest
+	}
+	delay := now.Sub(oldest.queuedAt)
+	if owner.lossRate > maxLossRate || oldest.missesDeadline(now.Add(delay)) || q.MaxDelay > 0 && delay > q.MaxDelay/2 {
+		return owner.waiters.Back().Value.(*waiter)
+	}
+	return oldest
+}

@@ -1,0 +1,94 @@
+package admission
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+)
+
+const (
+	// Work is queueing while all but its fastest 1/fastSampleDivisor exceed 1.5 times the base latency by queueingAllowance.
+	fastSampleDivisor = 5
+	queueingAllowance = 40 * time.Millisecond
+	// A round has at least minRoundSampleCount samples, and lasts about twice their latency.
+	minRoundSampleCount = 8
+	maxRoundSampleCount = 4096
+	minRoundDuration    = 50 * time.Millisecond
+	// Each round moves the base latency by 1/baseSmoothingDivisor of its distance from the measured one.
+	baseSmoothingDivisor = 32
+	// So little work in progress causes no queue, so its latency is the base latency.
+	minLimit = 32
+	// The limit stays within maxLimitFactor times its initial value.
+	maxLimitFactor = 8
+	// limitIncrement makes limits that share a bottleneck converge on equal values.
+	limitIncrement = 2
+	// lostLatency is the sample of work that was refused, or that its caller gave up.
+	lostLatency = time.Duration(math.MaxInt64)
+)
+
+// limit derives a bound on the work in progress from the latency of that work. It has no clock, lock or goroutine.
+//
+// Once per round it multiplies the bound by the ratio of the target to the latency of the fastest fifth. A standing queue
+// delays those too, and a failed shard, a busy folder or a pause does not. It halves the bound if most of the work is lost.
+// A latency that no reduction lowers drives the bound to minLimit, and there becomes the base. See journal/admission-by-delay.md.
+type limit struct {
+	initial, value float64
+	// baseLatency is that of the fastest fifth without queueing, and medianLatency that of the last round that had one.
+	baseLatency, medianLatency time.Duration
+	slowRoundCount             int
+
+	// A round takes the samples of work that began after its start, which the current value has admitted.
+	roundStartTime, roundEndTime time.Time
+	latencies                    []time.Duration
+	// isBinding reports that work has waited for admission during the round.
+	isBinding bool
+}
+
+func (l *limit) getTargetLatency() time.Duration { return l.baseLatency*3/2 + queueingAllowance }
+
+// addSample takes work that ran from startTime to now, and reports whether that ends a round.
+func (l *limit) addSample(startTime, now time.Time, isLost, hasWaiters bool) (isRoundOver bool) {
+	if startTime.Before(l.roundStartTime) {
+		return false
+	}
+	latency := now.Sub(startTime)
+	if len(l.latencies) == 0 {
+		l.roundEndTime = now.Add(max(minRoundDuration, min(latency, l.getTargetLatency())))
+	}
+	if isLost {
+		latency = lostLatency
+	}
+	l.latencies, l.isBinding = append(l.latencies, latency), l.isBinding || hasWaiters
+	if count := len(l.latencies); count < minRoundSampleCount || now.Before(l.roundEndTime) && count < maxRoundSampleCount {
+		return false
+	}
+	slices.Sort(l.latencies)
+	l.finishRound(l.latencies[len(l.latencies)/fastSampleDivisor], l.latencies[len(l.latencies)/2])
+	l.roundStartTime, l.latencies, l.isBinding = now, l.latencies[:0], false
+	return true
+}
+
+func (l *limit) finishRound(latency, median time.Duration) {
+	var ratio float64
+	if median != lostLatency {
+		l.medianLatency, ratio = median, float64(l.getTargetLatency())/float64(cmp.Or(latency, 1))
+		if ratio < 1 && l.value == minLimit {
+			l.baseLatency, ratio = latency, 2
+		} else if !l.isBinding || latency < l.baseLatency {
+			l.baseLatency += (min(latency, l.getTargetLatency()) - l.baseLatency) / baseSmoothingDivisor
+		}
+	}
+	if ratio < 1 {
+		// A queue shrinks at the first reduction. The next ones accelerate, to shorten the search for a new base.
+		l.value = max(minLimit, l.value*max(0.5, ratio*math.Pow(0.9, float64(l.slowRoundCount))))
+		l.slowRoundCount++
+		return
+	}
+	maxValue := max(l.initial, l.value)
+	if l.isBinding {
+		maxValue = maxLimitFactor * l.initial
+	}
+	// The square root damps the growth, since the latency is flat until a queue forms.
+	l.value, l.slowRoundCount = min(maxValue, l.value*min(2, math.Sqrt(ratio))+limitIncrement), 0
+}
