@@ -8,7 +8,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/tracing"
 	"github.com/palisade-docs/quire/internal/data/retention"
@@ -37,11 +36,6 @@ const (
 	// The calls of TakeTurn at a home take turnCallBytes each, and together the memory divided by turnCallMemoryDivisor.
 	turnCallBytes         = 16 << 10
 	turnCallMemoryDivisor = 8
-
-	// initialCommitLimit is the number of small commits that may be in progress before the first measurement.
-	initialCommitLimit = 2560
-	// maxSmallCommitDelay leaves an admitted commit a part of prepareTimeout.
-	maxSmallCommitDelay = prepareTimeout - 500*time.Millisecond
 
 	// A commit costs an operation for each read and write, and for each bytesPerOperation.
 	commitOperationCount = 1 << 17
@@ -103,7 +97,7 @@ func newQueues(registerer prometheus.Registerer, memoryBytes int64) queues {
 		turnSlots:    &admission.Queue{Name: turn.SlotQueueName, Capacity: int64(turnSlotsPerProcessor * runtime.GOMAXPROCS(0)), MaxDelay: maxTurnDelay, HasExpiry: true, MinExpiry: turnSlotExpiry},
 		turnCalls:    &admission.Queue{Name: "turn call bytes", Capacity: memoryBytes / turnCallMemoryDivisor},
 		largePages:   &admission.Queue{Name: "large page slots", Capacity: admission.ComputeSlotCapacity(int64(max(2, runtime.GOMAXPROCS(0)/2))), MaxDelay: maxLargePageDelay, HasExpiry: true},
-		transactions: admission.NewController("transactions", initialCommitLimit, maxSmallCommitDelay),
+		transactions: admission.NewController("transactions", initialCommitLimit, maxEntranceDelay),
 		commits:      &admission.Queue{Name: "commit operations", Capacity: commitOperationCount, MaxDelay: maxCommitDelay},
 		erasures:     &admission.Queue{Name: "erasure bytes", Capacity: erasureBytesInProgress, MaxDelay: maxCommitDelay},
 		leaseSlots:   &admission.Queue{Name: "lease slots", Capacity: leaseSlotCount, MaxDelay: maxLeaseDelay},
@@ -125,7 +119,7 @@ func (g *Gateway) admitRead(ctx context.Context, request *quirev1.ReadRequest, i
 	isRemote := request.Snapshot == 0 && !isLocal
 	switch {
 	case isRemote && request.ReadOnly:
-	case request.Snapshot != 0 || request.TurnTicket != 0:
+	case request.Snapshot != 0 || request.TurnTicket != 0 || hasEntered(ctx):
 		ticket = g.requests.AdmitAtOnce(flow, cost)
 	default:
 		ticket, err = g.requests.WaitForAdmission(ctx, flow, cost)
@@ -235,9 +229,9 @@ func (g *Gateway) admitCommit(ctx context.Context, request *quirev1.CommitReques
 		// The small commits of the prefix do not queue behind this one.
 		operationFlow = admission.NewClassFlow(principalName, "bulk")
 	}
-	if isMeasured {
-		if tickets.transaction, err = g.transactions.WaitForAdmission(ctx, flow, 1); err != nil {
-			return tickets, g.config.Sequencer.ExplainQueueTimeout(errcode.From(err).Message)
+	if isMeasured && !hasEntered(ctx) {
+		if tickets.transaction, err = g.waitAtEntrance(ctx, flow); err != nil {
+			return tickets, err
 		}
 	}
 	if tickets.erasures, err = g.admitErasures(ctx, flow, request); err == nil {
@@ -267,19 +261,6 @@ func (g *Gateway) admitErasures(ctx context.Context, flow admission.Flow, reques
 	}
 	nodeCount := int64(len(g.config.View.GetState().Map.Nodes))
 	return g.erasures.WaitForAdmission(ctx, flow, min(nodeCount*byteCount, erasureBytesInProgress/2))
-}
-
-// recordCommitLatency takes a measured commit that was admitted at startTime.
-func (g *Gateway) recordCommitLatency(attempt *commitAttempt, startTime time.Time, err error) {
-	switch {
-	case attempt.lease.ticket != 0 || attempt.lease.refusalCount > 0:
-	case err == nil:
-		g.transactions.RecordLatency(startTime)
-	case errcode.From(err).IsLasting:
-		g.transactions.RecordOutage()
-	case errcode.Has(err, errcode.Overloaded) || errcode.Has(err, errcode.Unavailable) || errcode.Has(err, errcode.OutcomeUnknown):
-		g.transactions.RecordTimeout(startTime)
-	}
 }
 
 func (g *Gateway) releaseCommit(ctx context.Context, tickets commitTickets) {

@@ -24,6 +24,8 @@ const (
 	earlyCheckInterval = 50 * time.Millisecond
 	earlyCheckDuration = 2 * checkInterval
 	defaultHedgeDelay  = checkInterval
+	// A call that no other has overtaken is hedged only after lateFactor times the median.
+	lateFactor = 4
 	// TransferHedgeDelay is the hedge delay of a 4 MiB transfer.
 	TransferHedgeDelay = 600 * time.Millisecond
 	// BulkHedgeDelay is the hedge delay of a commit that is costly to repeat.
@@ -142,7 +144,7 @@ func Call[Request, Response any](ctx context.Context, router *Router, options *O
 	c := &call[Request, Response]{router: router, send: send, request: request, options: *options}
 	c.meter.Context, c.options.WasOverloaded = ctx, false
 	c.ctx, c.cancel = context.WithCancel(&c.meter)
-	c.options.HedgeDelay = max(options.HedgeDelay, defaultHedgeDelay, router.policies[options.Kind].GetDelay())
+	c.options.HedgeDelay = max(options.HedgeDelay, defaultHedgeDelay, lateFactor*router.policies[options.Kind].GetMedian())
 	c.records = c.inlineRecords[:0]
 	now := time.Now()
 	c.deadline, c.hedgeTime = now.Add(router.timeout+options.ServerWait), now

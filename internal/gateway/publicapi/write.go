@@ -61,6 +61,19 @@ func (o *objectServer) newObjectWrite(request *http.Request, key string, write *
 	return &objectWrite{key: key, expected: expected, writes: writes, guard: guard}, authorizeEarly(request.Context(), api.Commit.GetName(), &quirev1.CommitRequest{Writes: writes})
 }
 
+// admitWrite is gateway.Gateway.AdmitWrite. It does no work for a caller that left while its request was in the socket.
+func (o *objectServer) admitWrite(ctx context.Context, key string) (_ context.Context, endWrite func(), err error) {
+	backend, err := o.getBackend()
+	if err != nil {
+		// The steps of the write wait for a node that is starting.
+		return ctx, func() {}, nil
+	}
+	if err := latewrite.CheckCaller(ctx); err != nil {
+		return nil, nil, err
+	}
+	return backend.AdmitWrite(ctx, key)
+}
+
 func (o *objectServer) deleteObject(writer http.ResponseWriter, request *http.Request, key string) error {
 	write, err := o.newObjectWrite(request, key, &quirev1.Write{Operation: &quirev1.Write_Delete{Delete: &quirev1.Delete{Key: key}}})
 	if err != nil {
@@ -69,7 +82,12 @@ func (o *objectServer) deleteObject(writer http.ResponseWriter, request *http.Re
 	if err := validateFraming(request); err != nil {
 		return err
 	}
-	response, err := o.commitWrite(request.Context(), writer.Header(), write)
+	ctx, endWrite, err := o.admitWrite(request.Context(), key)
+	if err != nil {
+		return err
+	}
+	defer endWrite()
+	response, err := o.commitWrite(ctx, writer.Header(), write)
 	if err == nil {
 		writeOutcome(writer, response.Outcome)
 	}
@@ -91,7 +109,13 @@ func (o *objectServer) putObject(writer http.ResponseWriter, request *http.Reque
 	if err != nil {
 		return err
 	}
-	if !write.expected.isEmpty() && (body.size < 0 || body.size > maxEmbeddedBodyBytes) {
+	if body.size >= 0 && body.size <= maxEmbeddedBodyBytes {
+		var endWrite func()
+		if ctx, endWrite, err = o.admitWrite(ctx, key); err != nil {
+			return err
+		}
+		defer endWrite()
+	} else if !write.expected.isEmpty() {
 		// A condition that is already false saves the transfer. The commit checks it again.
 		if _, err := o.checkConditions(ctx, write); err != nil {
 			return err

@@ -10,17 +10,11 @@ const (
 	// waits for something else than capacity, such as its caller's function, a lease or a failed shard.
 	minControllerExpiry = 250 * time.Millisecond
 	maxControllerExpiry = 2 * time.Second
-	// A flow's newest waiter goes first while over maxLossRate of its last lossSmoothingCount requests were given up.
-	maxLossRate        = 0.15
-	lossSmoothingCount = 32
 )
 
 // Controller is the entrance of transactions: a Queue whose capacity follows their measured latency. Each Go client and each
 // node has one. The excess of an overload thus waits before any work is done for it, and what is admitted runs at nearly its
 // usual speed.
-//
-// Waiters go in order of arrival while that fails none. Once callers give up, or the oldest has used half of its time,
-// the newest go first, since only they can still succeed.
 type Controller struct {
 	Queue
 	// limit is guarded by the mutex of Queue.
@@ -63,7 +57,7 @@ func (c *Controller) addSample(startTime time.Time, isLost bool) {
 	now := time.Now()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.limit.addSample(startTime, now, isLost, c.waiterCount > 0) {
+	if c.limit.addSample(startTime, now, isLost, c.heldCost, c.waiterCount > 0) {
 		c.applyLimit()
 	}
 }
@@ -84,23 +78,4 @@ func (c *Controller) ReleaseAfterCall(ctx context.Context, ticket Ticket) {
 		c.mutex.Unlock()
 	}
 	c.Release(ticket)
-}
-
-func (a *account) recordDeparture(isLost bool) {
-	if a.lossRate -= a.lossRate / lossSmoothingCount; isLost {
-		a.lossRate += 1.0 / lossSmoothingCount
-	}
-}
-
-// getNextWaiter returns the waiter of owner that q admits next. It requires q.mutex.
-func (q *Queue) getNextWaiter(owner *account, now time.Time) *waiter {
-	oldest := owner.getFirstWaiter()
-	if !q.isAdaptive {
-		return oldest
-	}
-	delay := now.Sub(oldest.queuedAt)
-	if owner.lossRate > maxLossRate || oldest.missesDeadline(now.Add(delay)) || q.MaxDelay > 0 && delay > q.MaxDelay/2 {
-		return owner.waiters.Back().Value.(*waiter)
-	}
-	return oldest
 }

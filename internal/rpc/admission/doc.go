@@ -11,7 +11,7 @@
 //     wait for work that cannot be preempted. Only AdmitAtOnce exceeds these shares.
 //   - Under contention principals converge on equal shares, and so do the flows of one principal.
 //     The requests of one flow are admitted in order of arrival, after its largest growing one.
-//     Only an overloaded Controller takes the newest first.
+//     Only a queue for time whose callers give up takes the newest first.
 //   - No request waits for longer than MaxDelay.
 //   - A request that does not wait takes one lock and allocates nothing.
 //

@@ -47,8 +47,8 @@ type limit struct {
 
 func (l *limit) getTargetLatency() time.Duration { return l.baseLatency*3/2 + queueingAllowance }
 
-// addSample takes work that ran from startTime to now, and reports whether that ends a round.
-func (l *limit) addSample(startTime, now time.Time, isLost, hasWaiters bool) (isRoundOver bool) {
+// addSample takes work that ran from startTime to now, while heldCount others run, and reports whether that ends a round.
+func (l *limit) addSample(startTime, now time.Time, isLost bool, heldCount int64, hasWaiters bool) (isRoundOver bool) {
 	if startTime.Before(l.roundStartTime) {
 		return false
 	}
@@ -63,7 +63,10 @@ func (l *limit) addSample(startTime, now time.Time, isLost, hasWaiters bool) (is
 	if count := len(l.latencies); count < minRoundSampleCount || now.Before(l.roundEndTime) && count < maxRoundSampleCount {
 		return false
 	}
-	slices.Sort(l.latencies)
+	if slices.Sort(l.latencies); l.latencies[len(l.latencies)/2] == lostLatency {
+		// The reduction must take effect at once, since nothing is served meanwhile.
+		l.value = min(l.value, float64(heldCount))
+	}
 	l.finishRound(l.latencies[len(l.latencies)/fastSampleDivisor], l.latencies[len(l.latencies)/2])
 	l.roundStartTime, l.latencies, l.isBinding = now, l.latencies[:0], false
 	return true

@@ -126,7 +126,7 @@ func (q *Queue) admitOrEnqueue(flow Flow, cost int64, deadline time.Time) (Ticke
 	}
 	defer q.updateAccount(owner)
 	queued := &waiter{cost: cost, queuedAt: time.Now(), flow: owner}
-	if q.isAdaptive {
+	if q.isAdaptive || q.isNewestFirst(owner, queued.queuedAt) {
 		queued.deadline = deadline
 	} else if q.MaxDelay > 0 {
 		queued.deadline = deadline
@@ -178,7 +178,7 @@ func (q *Queue) dispatchWaiters() {
 		next := q.getNextWaiter(owner, now)
 		// A Controller tries every waiter that has half of its time left, or a long holdTime would never be measured again.
 		isLate := next.missesDeadline(now.Add(owner.holdTime)) && (!q.isAdaptive || next.missesDeadline(now.Add(now.Sub(next.queuedAt))))
-		if owner.recordDeparture(isLate); isLate {
+		if owner.recordDeparture(isLate && q.isAdaptive); isLate {
 			next.err = q.refuseRequest("delayed the request until it could not meet its deadline")
 		} else {
 			q.sequence++

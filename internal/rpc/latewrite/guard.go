@@ -13,6 +13,8 @@ import (
 // DefaultStallThreshold is the duration of one step of a request above which its caller may have timed out.
 const DefaultStallThreshold = time.Second
 
+var errCallerGone = errcode.New(errcode.Unavailable, "the write was not committed, because the caller has closed the connection or the request has timed out")
+
 // Guard holds the state of one request. It is not safe for concurrent use.
 type Guard struct {
 	// JoinGroup is nil for a write that joins no group. It makes one attempt, and reports whether that has ended the request.
@@ -68,11 +70,19 @@ func (g *Guard) ObserveVersion(version uint64) {
 // ConfirmVersion advances the known version to version, through which no key of the request has a newer write.
 func (g *Guard) ConfirmVersion(version uint64) { g.knownVersion = max(g.knownVersion, version) }
 
+// CheckCaller returns Unavailable if the caller of the request with ctx has given up.
+func CheckCaller(ctx context.Context) error {
+	if ctx.Err() != nil || IsDisconnected(GetConnection(ctx)) {
+		return errCallerGone
+	}
+	return nil
+}
+
 // CheckAttempt returns Unavailable if an attempt that has taken snapshot must not commit. Otherwise the
 // attempt may commit at snapshot if GetKnownVersion has reached it.
 func (g *Guard) CheckAttempt(ctx context.Context, snapshot uint64) error {
 	if ctx.Err() != nil || IsDisconnected(g.connection) {
-		return errcode.New(errcode.Unavailable, "the write was not committed, because the caller has closed the connection or the request has timed out")
+		return errCallerGone
 	}
 	// The wait for the key and all attempts are one step, because a lost conflict is no progress.
 	g.ObserveVersion(snapshot)
