@@ -17,7 +17,7 @@ import (
 	"github.com/palisade-docs/quire/internal/rpc/api"
 	"github.com/palisade-docs/quire/internal/tools/cli/filetree"
 	"github.com/palisade-docs/quire/internal/tools/clientflags"
-	"github.com/palisade-docs/quire/internal/tools/localpath"
+	"github.com/palisade-docs/quire/internal/tools/commandline"
 )
 
 // invocation is the state of one Run.
@@ -48,7 +48,7 @@ func NewSignalContext() context.Context {
 func Run(ctx context.Context, args []string, stdin io.Reader, stdout, stderr io.Writer) int {
 	inv := &invocation{stdin: stdin, stdout: stdout, stderr: stderr}
 	root := inv.newRootCommand()
-	root.SetArgs(append([]string{}, args...)) // Cobra replaces nil by os.Args.
+	commandline.GuardCommands(root, args)
 	command, err := root.ExecuteContextC(ctx)
 	if err == nil {
 		return exitSuccess
@@ -95,7 +95,6 @@ Exit codes: 0 success; 1 any other error; 2 usage; 3 aborted; 4 refused, with no
 		inv.newDemoCommand(), inv.newDevCommand(), inv.newServerCommand(), inv.newExtractorCommand(), inv.newClusterCommand(), inv.newTokenCommand(), inv.newUsageCommand(), inv.newQuotaCommand())
 	root.AddCommand(inv.newVersionCommand())
 	inv.registerCompletions(root)
-	localpath.GuardCommands(root)
 	guardEmptyValues(root)
 	inv.trackStart(root)
 	return root

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 )
 
 func TestEmptyAndAmbiguousArgumentsAreRefused(t *testing.T) {
@@ -63,4 +64,36 @@ func TestByteSizes(t *testing.T) {
 		requireNoError(t, err)
 		requireEqual(t, text, size, expected)
 	}
+}
+
+// The arguments are checked before a command runs, so the two values need only parse.
+func TestEveryFlagAddsUpOrRefusesASecondValue(t *testing.T) {
+	valuePairs := [][2]string{{"true", "false"}, {"1", "2"}, {"1s", "2s"}, {"1d", "2d"}, {"01", "02"}, {"newest", "oldest"}, {"info", "warn"}, {"voter", "storage"}}
+	var checkCommand func(command *cobra.Command)
+	checkCommand = func(command *cobra.Command) {
+		for _, child := range command.Commands() {
+			checkCommand(child)
+		}
+		command.Flags().VisitAll(func(flag *pflag.Flag) {
+			if _, isList := flag.Value.(pflag.SliceValue); isList || command.HasSubCommands() {
+				return
+			}
+			index := slices.IndexFunc(valuePairs, func(pair [2]string) bool { return flag.Value.Set(pair[0]) == nil && flag.Value.Set(pair[1]) == nil })
+			if index < 0 {
+				t.Fatalf("no pair of values parses for --%s of %s", flag.Name, command.CommandPath())
+			}
+			arguments := append(strings.Fields(command.CommandPath())[1:], "--"+flag.Name+"="+valuePairs[index][0], "--"+flag.Name+"="+valuePairs[index][1], "extra", "extra", "extra")
+			result := runCommand(t, arguments...)
+			result.requireExitCode(exitUsage)
+			requireContains(t, result.stdout+result.stderr, "--"+flag.Name+" is repeated")
+		})
+	}
+	checkCommand(new(invocation).newRootCommand())
+
+	prefix := getNamespace(t) + "/"
+	runCommand(t, "--timeout", "5s", "ls", prefix, "--timeout", "6s", "--json").requireError(2, "usage", "--timeout is repeated")
+	runCommand(t, "ls", prefix, "-r", "--recursive=false", "--json").requireError(2, "usage", "--recursive is repeated")
+	runCommand(t, "--json", "ls", prefix, "--json", "--timeout", "5s", "--timeout=5s").requireExitCode(0)
+	runCommandWithInput(t, "", "put", prefix+"a", "-", "--metadata", "first=1", "--metadata", "second=2").requireExitCode(0)
+	requireContains(t, runCommand(t, "stat", prefix+"a", "--json").stdout, `"first":"1","second":"2"`)
 }

@@ -113,3 +113,12 @@ func TestRejectedTransactionChangesNothing(t *testing.T) {
 	runTransaction(t, `{"snapshot": 999999999999, "writes": [{"op": "put", "key": "$/a", "text": ""}]}`).requireError(4, "invalid_argument")
 	requireEqual(t, "keys", listKeys(t, getNamespace(t)+"/"), "")
 }
+
+func TestTransactionCopiesToTheTopLevelOnlyIfAllowed(t *testing.T) {
+	prefix := getNamespace(t) + "/"
+	putText(t, prefix+"source/"+prefix+"a", "text")
+	request := `{"writes": [{"op": "copy", "from": "` + prefix + `source", "to": "", "recursive": true`
+	runCommandWithInput(t, request+`}]}`, "txn", "--json").requireError(4, "invalid_argument", "allow_whole_store")
+	runCommandWithInput(t, request+`, "allow_whole_store": true}]}`, "txn").requireExitCode(0)
+	requireEqual(t, "body", getText(t, prefix+"a"), "text")
+}

@@ -44,7 +44,7 @@ func runCommand(t *testing.T, expectedExitCode int, args ...string) (output resu
 func TestUsageErrors(t *testing.T) {
 	for _, args := range []string{
 		"unknown", "check", "run extra", "run --nodes 0", "run --duration 0s", "run --clients 0", "run --think-time -1s",
-		"run --faults kill,flood", "record", "record --prefix p/ --endpoint no-port",
+		"run --faults kill,flood", "check absent --json --json=false", "record", "record --prefix p/ --endpoint no-port",
 	} {
 		runCommand(t, exitUsage, strings.Fields(args)...)
 	}

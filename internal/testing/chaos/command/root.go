@@ -13,7 +13,7 @@ import (
 	"github.com/palisade-docs/quire/internal/testing/chaos"
 	"github.com/palisade-docs/quire/internal/testing/history"
 	"github.com/palisade-docs/quire/internal/tools/clientflags"
-	"github.com/palisade-docs/quire/internal/tools/localpath"
+	"github.com/palisade-docs/quire/internal/tools/commandline"
 )
 
 // Exit codes.
@@ -53,8 +53,7 @@ func Run(ctx context.Context, args []string, stdout, stderr io.Writer) int {
 	}
 	root.PersistentFlags().BoolVar(&inv.isJSON, "json", false, "print the result as one JSON object")
 	root.AddCommand(inv.newRunCommand(), inv.newRecordCommand(), inv.newCheckCommand())
-	localpath.GuardCommands(root)
-	root.SetArgs(append([]string{}, args...)) // Cobra replaces nil by os.Args.
+	commandline.GuardCommands(root, args)
 	root.SetOut(stdout)
 	root.SetErr(stderr)
 	command, err := root.ExecuteContextC(ctx)

@@ -128,7 +128,7 @@ func (w Write) addTo(tx *quire.Tx, upload *quire.Upload) {
 		w.addPutTo(tx, upload)
 	case OperationDelete:
 		if w.IsRecursive {
-			tx.DeletePrefix(filetree.NormalizePrefix(w.Key))
+			tx.DeletePrefix(filetree.NormalizePrefix(w.Key), w.listTransferOptions()...)
 		} else {
 			tx.Delete(w.Key)
 		}
@@ -151,20 +151,20 @@ func (w Write) addPutTo(tx *quire.Tx, upload *quire.Upload) {
 	}
 }
 
-func (w Write) addTransferTo(transferKey, transferPrefix func(from, to string, options ...quire.TransferOption)) {
-	var options []quire.TransferOption
+func (w Write) listTransferOptions() (options []quire.TransferOption) {
 	if w.CanOverwrite {
 		options = append(options, quire.Overwrite())
 	}
-	if w.IsRecursive {
-		from, to := w.getPrefixes()
-		transferPrefix(from, to, options...)
-	} else {
-		transferKey(w.From, w.To, options...)
+	if w.AllowsWholeStore {
+		options = append(options, quire.AllowWholeStore())
 	}
+	return options
 }
 
-// getPrefixes returns those of a recursive move or copy.
-func (w Write) getPrefixes() (from, to string) {
-	return filetree.NormalizePrefix(w.From), filetree.NormalizePrefix(w.To)
+func (w Write) addTransferTo(transferKey, transferPrefix func(from, to string, options ...quire.TransferOption)) {
+	if w.IsRecursive {
+		transferPrefix(filetree.NormalizePrefix(w.From), filetree.NormalizePrefix(w.To), w.listTransferOptions()...)
+	} else {
+		transferKey(w.From, w.To, w.listTransferOptions()...)
+	}
 }

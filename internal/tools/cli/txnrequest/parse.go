@@ -54,19 +54,19 @@ type Write struct {
 	Metadata    map[string]string
 	SHA256      *[sha256.Size]byte
 
-	IsRecursive, CanOverwrite bool
+	IsRecursive, CanOverwrite, AllowsWholeStore bool
 }
 
 var (
 	requestFields = []string{"id", "snapshot", "reads", "writes"}
 	readFields    = []string{"key", "prefix"}
-	writeFields   = []string{"op", "key", "text", "file", "content_type", "metadata", "sha256", "from", "to", "overwrite", "recursive"}
+	writeFields   = []string{"op", "key", "text", "file", "content_type", "metadata", "sha256", "from", "to", "overwrite", "recursive", "allow_whole_store"}
 
 	operationFields = map[Operation]struct{ required, optional []string }{
 		OperationPut:    {[]string{"op", "key"}, []string{"text", "file", "content_type", "metadata", "sha256"}},
-		OperationDelete: {[]string{"op", "key"}, []string{"recursive"}},
-		OperationMove:   {[]string{"op", "from", "to"}, []string{"overwrite", "recursive"}},
-		OperationCopy:   {[]string{"op", "from", "to"}, []string{"overwrite", "recursive"}},
+		OperationDelete: {[]string{"op", "key"}, []string{"recursive", "allow_whole_store"}},
+		OperationMove:   {[]string{"op", "from", "to"}, []string{"overwrite", "recursive", "allow_whole_store"}},
+		OperationCopy:   {[]string{"op", "from", "to"}, []string{"overwrite", "recursive", "allow_whole_store"}},
 	}
 )
 
@@ -170,9 +170,9 @@ func (d *decoder) readWriteField(write *Write, name string, at location) (err er
 		operation, err = d.readString(at)
 		write.Operation = Operation(operation)
 	case "key":
-		write.Key, err = d.readKey(at, keyspace.ValidateKey)
+		write.Key, err = d.readString(at)
 	case "from":
-		write.From, err = d.readKey(at, keyspace.ValidateKey)
+		write.From, err = d.readString(at)
 	case "to":
 		write.To, err = d.readString(at)
 	case "text":
@@ -197,6 +197,8 @@ func (d *decoder) readWriteField(write *Write, name string, at location) (err er
 		write.CanOverwrite, err = d.readBool(at)
 	case "recursive":
 		write.IsRecursive, err = d.readBool(at)
+	case "allow_whole_store":
+		write.AllowsWholeStore, err = d.readBool(at)
 	}
 	return err
 }
@@ -232,10 +234,14 @@ func (d *decoder) validateWrite(write Write, fields map[string]location, at loca
 			return d.newError(at, "a %s needs the field %q", write.Operation, name)
 		}
 	}
-	// An empty destination of a recursive write is the top level.
-	if toAt, hasTo := fields["to"]; hasTo && (write.To != "" || !write.IsRecursive) {
-		if err := keyspace.ValidateKey(write.To); err != nil {
-			return d.newError(toAt, "%s", errcode.From(err).Message)
+	for _, operand := range []struct{ name, value string }{{"key", write.Key}, {"from", write.From}, {"to", write.To}} {
+		operandAt, isPresent := fields[operand.name]
+		switch err := keyspace.ValidateKey(operand.value); {
+		case !isPresent || err == nil:
+		case operand.value != "" || !write.IsRecursive:
+			return d.newError(operandAt, "%s", errcode.From(err).Message)
+		case !write.AllowsWholeStore:
+			return d.newError(operandAt, `the prefix is empty, which is the whole store; name a directory, or add "allow_whole_store": true`)
 		}
 	}
 	if _, hasText := fields["text"]; write.Operation == OperationPut && hasText == (write.File != "") {

@@ -48,8 +48,8 @@ func TestParseAcceptsEveryEncodingAndLineEnding(t *testing.T) {
 }
 
 func TestParseAcceptsTheTopLevelAsARecursiveDestination(t *testing.T) {
-	request, err := Parse(strings.NewReader(`{"writes": [{"op": "copy", "from": "acme", "to": "", "recursive": true}]}`))
-	if expected := []Write{{Operation: OperationCopy, From: "acme", IsRecursive: true}}; err != nil || !reflect.DeepEqual(request.Writes, expected) {
+	request, err := Parse(strings.NewReader(`{"writes": [{"op": "copy", "from": "acme", "to": "", "recursive": true, "allow_whole_store": true}]}`))
+	if expected := []Write{{Operation: OperationCopy, From: "acme", IsRecursive: true, AllowsWholeStore: true}}; err != nil || !reflect.DeepEqual(request.Writes, expected) {
 		t.Errorf("Parse = %+v, %v; expected the writes %+v", request, err, expected)
 	}
 }
@@ -81,6 +81,9 @@ func TestParseErrorsNameTheFieldAndPosition(t *testing.T) {
 		{`{"writes": [{"key": "a"}]}`, `missing field "op"`},
 		{`{"writes": [{"op": "delete", "key": "a"}, {"op": "rename"}]}`, `writes[1].op (line 1, column 50): unknown operation "rename"`},
 		{`{"writes": [{"op": "delete", "key": ""}]}`, "writes[0].key (line 1, column 37): key is empty"},
+		{`{"writes": [{"op": "move", "from": "a", "to": "", "recursive": true}]}`, `writes[0].to (line 1, column 47): the prefix is empty`},
+		{`{"writes": [{"op": "delete", "key": "", "recursive": true}]}`, `add "allow_whole_store": true`},
+		{`{"writes": [{"op": "delete", "key": "", "allow_whole_store": true}]}`, "key is empty"},
 		{`{"writes": [{"op": "move", "from": "a", "to": ""}]}`, "writes[0].to (line 1, column 47): key is empty"},
 		{`{"writes": [{"op": "move", "from": "a"}]}`, `a move needs the field "to"`},
 		{`{"writes": [{"op": "delete", "key": "a", "text": ""}]}`, `a delete has no field "text"`},

@@ -17,7 +17,7 @@ import (
 	"github.com/palisade-docs/quire/internal/base/logging"
 	"github.com/palisade-docs/quire/internal/base/tracing/otlp"
 	"github.com/palisade-docs/quire/internal/tools/clientflags"
-	"github.com/palisade-docs/quire/internal/tools/localpath"
+	"github.com/palisade-docs/quire/internal/tools/commandline"
 	"github.com/palisade-docs/quire/internal/tools/s3gateway"
 )
 
@@ -62,7 +62,7 @@ func Run(ctx context.Context, arguments []string, stdout, stderr io.Writer) int 
 
 	err := flags.Parse(arguments)
 	if err == nil {
-		err = localpath.CheckFlags(flags)
+		err = commandline.CheckFlags(flags, arguments)
 	}
 	switch {
 	case errors.Is(err, pflag.ErrHelp):

@@ -34,14 +34,15 @@ func TestInvalidFlagsAreRefusedBeforeAnyConnection(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
 	for arguments, expected := range map[string]string{
-		"--listen :9000":        "--behind-tls-proxy",
-		"--listen 0.0.0.0:9000": "plain HTTP beyond loopback",
-		"--listen 9000":         "is not HOST:PORT",
-		"--tls-cert a.pem":      "require each other",
-		"--buffer-mib 1":        "the minimum is 40",
-		"--upload-expiry 0":     "the minimum is 1s",
-		"--endpoint node":       "is not HOST:PORT",
-		"serve":                 "unexpected argument",
+		"--listen :9000":            "--behind-tls-proxy",
+		"--listen 0.0.0.0:9000":     "plain HTTP beyond loopback",
+		"--listen 9000":             "is not HOST:PORT",
+		"--tls-cert a.pem":          "require each other",
+		"--buffer-mib 1":            "the minimum is 40",
+		"--upload-expiry 0":         "the minimum is 1s",
+		"--endpoint node":           "is not HOST:PORT",
+		"--listen a:1 --listen b:1": "--listen is repeated",
+		"serve":                     "unexpected argument",
 	} {
 		var stderr strings.Builder
 		if code := command.Run(ctx, strings.Fields(arguments), io.Discard, &stderr); code != 2 || !strings.Contains(stderr.String(), expected) {

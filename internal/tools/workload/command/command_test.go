@@ -88,7 +88,7 @@ func TestUsageErrors(t *testing.T) {
 		"run", "run --rate 1 --clients 1", "run --rate NaN", "run --rate -1 --clients 1", "run --rate 1 --mix other",
 		"run --rate 1 --scenario other", "run --rate 1 --duration 0s", "run --rate 1 --tree docs/ --mix peak",
 		"run --clients 1 --part 1/2", "run --clients 1 --scenario overload", "run --rate 1 --scenario old-snapshots --warmup 1s",
-		"run --rate 1 --start-at tomorrow", "capacity --precision 0", "capacity --scenario overload", "merge",
+		"run --rate 1 --start-at tomorrow", "run --rate 1 --rate 2", "capacity --precision 0", "capacity --scenario overload", "merge",
 	} {
 		runCommand(t, nil, exitUsage, commandLine)
 	}

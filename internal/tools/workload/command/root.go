@@ -15,7 +15,7 @@ import (
 
 	"github.com/palisade-docs/quire/internal/base/heapsize"
 	"github.com/palisade-docs/quire/internal/base/logging"
-	"github.com/palisade-docs/quire/internal/tools/localpath"
+	"github.com/palisade-docs/quire/internal/tools/commandline"
 	"github.com/palisade-docs/quire/internal/tools/workload"
 )
 
@@ -70,8 +70,7 @@ func (p Program) Run(ctx context.Context, arguments []string, stdout, stderr io.
 	root.PersistentFlags().BoolVar(&i.isJSON, "json", false, "print one JSON object")
 	p.RegisterFlags(root.PersistentFlags())
 	root.AddCommand(i.newLoadCommand(), i.newWaitCommand(), i.newRunCommand(), i.newCapacityCommand(), i.newAuditCommand(), i.newMergeCommand(), i.newAgentCommand(), i.newSampleCommand(), i.newNeighborCommand())
-	localpath.GuardCommands(root)
-	root.SetArgs(arguments)
+	commandline.GuardCommands(root, arguments)
 	root.SetOut(stdout)
 	root.SetErr(stderr)
 

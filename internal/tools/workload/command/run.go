@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
+	"github.com/palisade-docs/quire/internal/tools/commandline"
 	"github.com/palisade-docs/quire/internal/tools/workload"
 )
 
@@ -83,6 +84,7 @@ func registerWorkloadFlags(flags *pflag.FlagSet, options *workload.RunOptions) {
 		options.Agents = append(options.Agents, workload.Agent{Role: role, Address: address})
 		return nil
 	})
+	commandline.AllowRepetition(flags.Lookup("agent"))
 	flags.BoolVar(&options.IncludesTimeline, "timeline", false, "also report each second")
 	registerNeighborFlags(flags, &options.Neighbor)
 	flags.BoolVar(&options.IsNeighborExternal, "external-neighbor", false, "neighbor: the neighbor command runs it, with the same kinds and period")
