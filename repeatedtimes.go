@@ -25,3 +25,16 @@ func (c *Client) ListRepeatedTimes(ctx context.Context) (times []RepeatedTime, t
 	}
 	return times, response.GetVersion(), err
 }
+
+// SkippedTime is an exclusive range of times that the voters' clocks have stepped over, and then back into.
+// The commits that were made at those times have later ones, so such a time identifies no version.
+type SkippedTime struct{ After, Before time.Time }
+
+// ListSkippedTimes needs a token that can read every key.
+func (c *Client) ListSkippedTimes(ctx context.Context) (times []SkippedTime, err error) {
+	response, err := sendRequest(ctx, c, &routing.Options{}, api.ListRepeatedTimes.Call, &quirev1.ListRepeatedTimesRequest{})
+	for _, message := range response.GetSkippedTimes() {
+		times = append(times, SkippedTime{time.UnixMilli(int64(message.AfterMs)).UTC(), time.UnixMilli(int64(message.BeforeMs)).UTC()})
+	}
+	return times, err
+}

@@ -742,3 +742,5 @@ A prefix gives the class: CI for an unreliable check, L for a loss, W for a wron
 - KH14: [Text searches wait for a document that cannot be extracted yet](bugs/bug-KH14-text-search-waits-for-documents.md)
 - CI13: [The fault tests hung on a mutex](bugs/bug-CI13-mutex-stops-the-simulated-clock.md)
 - CI14: [A canceled renewal left a lock object in the bucket](bugs/bug-CI14-canceled-renewal-outlasts-the-release.md)
+- W200: [A cluster that was being restored answered as healthy and empty](bugs/bug-W200-restore-verifies-behind-no-fence.md)
+- W201: [A repeated flag silently used its last value](bugs/bug-W201-repeated-flag.md)

@@ -9,7 +9,11 @@ to the state before the step, so a `revert` to it would undo every write since.
 prefix has a later write. Versions, the times that `versions` prints, and times within a real outage still work.
 
 **What remains.** The times that `versions` and `audit` print stay ahead, and history is kept longer, until the clocks catch up. Times that never decrease allow nothing else, and a decrease would make expired
-history readable again. While the clocks catch up after the jump's end, for a fifteenth of the step, a time is too early by less than that. A backup's `--at TIME` does not know the jumps.
+history readable again. While the clocks catch up after the jump's end, for a fifteenth of the step, a time is too early by less than that.
+
+**Backups**, from 0.7.0. A follower and each snapshot save the reversed jumps in a file of their own, and `--at TIME` refuses a time within one if the log has a later commit time.
+A field of the segments was rejected: the clocks can be corrected after the last commit, which `TestTimeThatAReversedClockStepSkippedSelectsNoState` covers. It costs the follower one small call for each segment or idle second.
+A backup knows only the corrections that its source has seen.
 
 **Rejected.** Mapping the wall time to a version: the log keeps only 64 spans of wall time, and no time for each commit.
 

@@ -17,7 +17,10 @@ The cost is one more read for such a get within a restore. The Python and TypeSc
 That read failed if the restored object had been erased, so a tester got 503 from that gateway for the replaced one. The erasure of exactly that write now counts as the replacement
 (`TestObjectThatARestoreReplacedOutlastsTheErasureOfItsSuccessor`).
 
-**What remains.** A caller that states a version within a restore, outside a transaction, gets one object in each request. One version is both the write of a restored object and the last of a replaced one,
+**Single gets**, from 0.7.0. A get or revert of one key that stated a version within a restore found any object, so a loop of them read the half-restored prefix. It now finds only an entry of `versions`: an object that this
+version has written, or that the next replaces (`TestSingleGetWithinAnEndedRestoreFindsOnlyAListedVersion`). A first form applied that to whole restores too, and refused their objects, which report their original versions. Those replace nothing, so they need no rule.
+
+**What remains.** The objects of two adjacent commits of the restore are readable at one version. One version is both the write of a restored object and the last of a replaced one,
 and `versions` lists both, so no rule can refuse the pair and keep each entry readable.
 
 **Test.** `TestSnapshotWithinAnEndedRestoreReadsNoPartOfIt`. The testers' scripts `gets-serve-half-restored-state` and `retried-transaction-reads-half-restored-state` pass.

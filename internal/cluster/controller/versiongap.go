@@ -145,6 +145,7 @@ func (c *Controller) skipVersions(ctx context.Context, request *controllerpb.Ski
 		next.OutcomeImport = &topologypb.OutcomeImport{PrincipalName: request.PrincipalName}
 		// The owner of a fence of all keys has changed.
 		next.RestoreFenceEpoch = next.Epoch
+		topology.MoveWholeFenceToLastGap(next)
 		if request.AwaitsOutcomes {
 			next.OutcomeImport.RefusalEndMs = math.MaxUint64
 		} else if request.LacksOutcomes {

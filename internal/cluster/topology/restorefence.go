@@ -91,6 +91,16 @@ func replaceRestoreFence(current *topologypb.ClusterMap, added *topologypb.Resto
 	return next
 }
 
+// MoveWholeFenceToLastGap modifies clusterMap, so that its active fence of all keys starts with the history of the last gap.
+// That gap has the versions of the restored history, which must be readable once the fence has ended.
+func MoveWholeFenceToLastGap(clusterMap *topologypb.ClusterMap) {
+	for _, fence := range ListActiveRestoreFences(clusterMap) {
+		if fence.Prefix == "" {
+			fence.StartVersion = GetLastGapEnd(clusterMap)
+		}
+	}
+}
+
 // findLastEndedWholeFence returns nil if no fence of all keys has ended. The map never drops the result.
 func findLastEndedWholeFence(clusterMap *topologypb.ClusterMap) *topologypb.RestoreFence {
 	for _, fence := range slices.Backward(clusterMap.RestoreFences) {

@@ -28,7 +28,7 @@ func fenceHandler[Request, Response any](s *Server, methodName string, handler h
 	return func(ctx context.Context, request *Request) (*Response, error) {
 		backend, err := s.getBackend()
 		if err == nil {
-			err = backend.checkRestoreFences(ctx, request, getSnapshot(request), func() bool { return isPointRead(request) })
+			err = backend.checkRestoreFences(ctx, request, getSnapshot(request), func(*topologypb.RestoreFence) bool { return isPointRead(request) })
 		}
 		if commit, isCommit := any(request).(*quirev1.CommitRequest); isCommit && err == nil {
 			err = backend.checkRevertSource(ctx, commit)
@@ -50,11 +50,11 @@ func fenceHandler[Request, Response any](s *Server, methodName string, handler h
 			}
 		}
 		var readErr error
-		if err := backend.checkRestoreFences(ctx, request, cmp.Or(getSnapshot(response), getSnapshot(request)), func() (isExempt bool) {
+		if err := backend.checkRestoreFences(ctx, request, cmp.Or(getSnapshot(response), getSnapshot(request)), func(fence *topologypb.RestoreFence) (isExempt bool) {
 			if err != nil {
 				return isPointRead(request) && !errcode.Has(err, errcode.NotFound)
-			} else if isExempt = isPointRead(request) && hasEveryObject(response); isExempt && mayContinueTransaction(request) {
-				isExempt, readErr = backend.isReplacedByNextCommit(ctx, any(request).(*quirev1.ReadRequest))
+			} else if isExempt = isPointRead(request) && hasEveryObject(response); isExempt && getObjectKey(request) != "" {
+				isExempt, readErr = backend.isListedVersion(ctx, fence, getObjectKey(request), cmp.Or(getSnapshot(response), getSnapshot(request)), !mayContinueTransaction(request))
 			}
 			return isExempt
 		}); err != nil {
@@ -113,17 +113,36 @@ func mayContinueTransaction(request any) bool {
 	return len(read.GetGets()) > 0 && read.Snapshot != 0 && read.HistorySnapshot == 0 && !read.ReadOnly
 }
 
-// isReplacedByNextCommit reports whether the commit after the snapshot of request writes the key of its get, which exists.
-// A restore writes each key once, so all such objects are of the state before it.
-func (b *Backend) isReplacedByNextCommit(ctx context.Context, request *quirev1.ReadRequest) (bool, error) {
-	next, err := b.Read(ctx, &quirev1.ReadRequest{Snapshot: request.Snapshot + 1, ReadOnly: true, Gets: []*quirev1.Get{{Key: request.Gets[0].Key}}})
-	if retention.IsErasureOf(err, request.Gets[0].Key, request.Snapshot+1) {
-		return true, nil
-	} else if err != nil {
-		return false, err
+// getObjectKey returns the key of a request for one object, or "".
+func getObjectKey(request any) string {
+	if read, isRead := request.(*quirev1.ReadRequest); isRead && len(read.Gets) > 0 {
+		return read.Gets[0].GetKey()
 	}
-	object := next.Gets[0].GetObject()
-	return object == nil || object.Version > request.Snapshot, nil
+	body, _ := request.(*quirev1.ReadBodyRequest)
+	return body.GetKey()
+}
+
+// isListedVersion reports whether key has an object at version that the next commit replaces, or, if acceptsOwnVersion, that version has written.
+// A list of versions names no other version within a restore. A restore writes each key once, so the former objects are all of the state before it.
+func (b *Backend) isListedVersion(ctx context.Context, fence *topologypb.RestoreFence, key string, version keyspace.Version, acceptsOwnVersion bool) (bool, error) {
+	readObject := func(snapshot keyspace.Version) (*quirev1.ObjectInfo, error) {
+		response, err := b.Read(ctx, &quirev1.ReadRequest{Snapshot: snapshot, ReadOnly: true, Gets: []*quirev1.Get{{Key: key}}})
+		if err != nil {
+			return nil, err
+		}
+		return response.Gets[0].GetObject(), nil
+	}
+	if acceptsOwnVersion {
+		// A whole restore replaces no object, and its objects report their original versions.
+		if current, err := readObject(version); current == nil || current.Version >= version || fence.Prefix == "" {
+			return current != nil, err
+		}
+	}
+	next, err := readObject(version + 1)
+	if retention.IsErasureOf(err, key, version+1) {
+		return true, nil
+	}
+	return err == nil && (next == nil || next.Version > version), err
 }
 
 // hasEveryObject reports whether a point read found each of its keys. An ended fence refuses an absence, which may stem from
@@ -147,13 +166,11 @@ func (b *Backend) checkRevertSource(ctx context.Context, commit *quirev1.CommitR
 		return err
 	}
 	var readErr error
-	refusal := b.checkRestoreFences(ctx, source, source.Snapshot, func() bool {
-		if copied.Recursive {
-			return false
+	refusal := b.checkRestoreFences(ctx, source, source.Snapshot, func(fence *topologypb.RestoreFence) (isExempt bool) {
+		if !copied.Recursive {
+			isExempt, readErr = b.isListedVersion(ctx, fence, copied.From, source.Snapshot, true)
 		}
-		var response *quirev1.ReadResponse
-		response, readErr = b.Read(ctx, source)
-		return readErr == nil && hasEveryObject(response)
+		return isExempt
 	})
 	return cmp.Or(readErr, refusal)
 }
@@ -175,7 +192,7 @@ func ignoresFences(request any) bool {
 
 // checkRestoreFences returns the refusal of request at snapshot, which is 0 for a fresh one. It calls isExempt
 // only within an ended fence.
-func (b *Backend) checkRestoreFences(ctx context.Context, request any, snapshot keyspace.Version, isExempt func() bool) error {
+func (b *Backend) checkRestoreFences(ctx context.Context, request any, snapshot keyspace.Version, isExempt func(*topologypb.RestoreFence) bool) error {
 	snapshot = cmp.Or(snapshot, latestVersion)
 	fence, err := b.findRestoreFence(ctx, request, snapshot)
 	if fence != nil && fence.EndVersion == 0 {
@@ -189,7 +206,7 @@ func (b *Backend) checkRestoreFences(ctx context.Context, request any, snapshot 
 		return err
 	case fence.EndVersion == 0:
 		return topology.NewRestoreFenceError(fence)
-	case isExempt():
+	case isExempt(fence):
 		return nil
 	}
 	switch request.(type) {
@@ -242,7 +259,7 @@ func (b *Backend) searchAfterRestores(ctx context.Context, request *quirev1.Sear
 		if err != nil {
 			return nil, err
 		}
-		err = b.checkRestoreFences(ctx, request, response.Version, func() bool { return false })
+		err = b.checkRestoreFences(ctx, request, response.Version, func(*topologypb.RestoreFence) bool { return false })
 		if err == nil {
 			return response, nil
 		}

@@ -1,6 +1,7 @@
 package publicapi_test
 
 import (
+	"errors"
 	"net/http"
 	"testing"
 
@@ -66,5 +67,34 @@ func TestSnapshotWithinAnEndedRestoreReadsNoPartOfIt(t *testing.T) {
 		f.expectError("the read of two keys", err, quire.ErrSnapshotTooOld)
 		_, err = f.root.ReadAt(ctx, written.Version, quire.Reads{Stats: []string{"acme/first"}})
 		f.requireNoError(err)
+	})
+}
+
+func TestSingleGetWithinAnEndedRestoreFindsOnlyAListedVersion(t *testing.T) {
+	runWithCluster(t, testcluster.Options{NodeCount: 1}, func(f *fixture) {
+		ctx, restorer := f.Context(), f.cluster.Connect()
+		restorer.IgnoreRestoreFences()
+		keys := []string{"acme/0", "acme/1", "acme/2", "acme/3"}
+		for _, key := range keys {
+			f.putText(key, "replaced")
+		}
+		_, err := f.root.BeginRestoreFence(ctx, "acme/", "backup")
+		f.requireNoError(err)
+		var versions []quire.Version
+		for _, key := range keys {
+			written, err := restorer.Put(ctx, key, []byte("restored"))
+			f.requireNoError(err)
+			versions = append(versions, written.Version)
+		}
+		_, err = f.root.EndRestoreFence(ctx, "acme/", "backup")
+		f.requireNoError(err)
+		// versions[1] is the write of acme/1, and the last version of the replaced acme/2.
+		for index, expected := range []error{quire.ErrSnapshotTooOld, nil, nil, quire.ErrSnapshotTooOld} {
+			_, readErr := f.root.ReadAt(ctx, versions[1], quire.Reads{Gets: keys[index : index+1]})
+			_, revertErr := f.root.Revert(ctx, keys[index], versions[1], quire.RevertInto("copy/"+keys[index]))
+			if !errors.Is(readErr, expected) || !errors.Is(revertErr, expected) {
+				f.Errorf("the get of %s returned %v, and its revert %v, expected %v", keys[index], readErr, revertErr, expected)
+			}
+		}
 	})
 }

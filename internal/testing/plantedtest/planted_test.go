@@ -99,6 +99,21 @@ var defects = []defect{
 		"testing/healtest", "TestNodeWithTheOnlyCopyIsNotRemoved", `expected a refusal`,
 	},
 	{
+		"fence_covers_restored_history",
+		"cluster/controller/versiongap.go", "topology.MoveWholeFenceToLastGap(next)", "",
+		"tools/backup", "TestEachListedVersionIsReadableAfterARestore", `snapshot_too_old|was unfinished`,
+	},
+	{
+		"verify_backup_before_fence",
+		"tools/backup/restore.go", "release.ClusterVersion7); !isActive {", "release.ClusterVersion7); isActive {",
+		"tools/backup", "TestDestinationIsFencedWhileTheBackupIsVerified", `expected a refusal: true`,
+	},
+	{
+		"select_skipped_time",
+		"tools/backup/skippedtimes.go", "if instant.After(skipped.After) &&", "if false &&",
+		"tools/backup", "TestTimeThatAReversedClockStepSkippedSelectsNoState", `expected a refusal`,
+	},
+	{
 		"accept_batched_revert_in_place",
 		"gateway/revert.go", "if w.past.Batched || len(w.past.Start) > 0 {", "if false {",
 		"gateway", "TestBatchedRevertThatCanReplaceAnObjectIsRefused", `expected invalid_argument with the safe steps`,

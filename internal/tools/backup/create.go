@@ -44,6 +44,7 @@ type updater struct {
 	// snapshotVersion is that of the latest complete snapshot, if a follower has written or continued it.
 	snapshotVersion atomic.Uint64
 	logEnd          logEnd
+	skippedTimes    skippedTimesCache
 }
 
 // getLastSavedVersion precedes the position of a follower if the commits in between have no change, and so no segment.
@@ -220,6 +221,11 @@ func (w *writer) writeBackup(ctx context.Context, client *quire.Client, onStart 
 		return err
 	}
 	if w.manifest.continuedVersions, err = w.findContinuedVersions(ctx); err != nil {
+		return err
+	}
+	if times, err := client.ListSkippedTimes(ctx); err != nil {
+		return err
+	} else if err := w.saveSkippedTimes(times); err != nil {
 		return err
 	}
 	if w.manifest.earlierLogEnd, err = w.readLogEnd(); err != nil {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -63,6 +64,17 @@ func (m *manifest) measureDecline(later []*manifest) (result decline) {
 		}
 	}
 	return result
+}
+
+// describeLowestTotals omits a total without a significant decline, whose lowest value is not recorded.
+func (m *manifest) describeLowestTotals(after decline) string {
+	var descriptions []string
+	for metric, unit := range []string{"objects", "bytes"} {
+		if after.depth[metric] != 0 {
+			descriptions = append(descriptions, fmt.Sprint(m.getTotals()[metric]-after.depth[metric], " ", unit))
+		}
+	}
+	return strings.Join(descriptions, " and ")
 }
 
 // recordDeclines stores in each manifest that is not in expired the decline after it, so that it outlasts the snapshots
@@ -150,7 +162,7 @@ func (u *updater) selectExpiredVersions(snapshots []*manifest, latest *manifest)
 		case slices.Contains(names, formatRevertedName(m.version)):
 			warnOfRetention("the cluster was reverted, and may lack commits that it or its log has")
 		case after.isHalved || isNewPeak:
-			warnOfRetention("it has %d objects of %d bytes, and later versions had only %d of %d", m.objectCount, m.byteCount, m.objectCount-after.depth[0], m.byteCount-after.depth[1])
+			warnOfRetention("it has %d objects of %d bytes, and later versions had only %s", m.objectCount, m.byteCount, m.describeLowestTotals(after))
 		case holdName != "":
 			u.options.Warn(fmt.Sprintf("version %d is retained for an unfinished restore; if that was abandoned, delete %s", m.version, u.Locate(holdName)))
 		default:

@@ -143,7 +143,9 @@ func (l *logWriter) saveCommits(ctx context.Context) error {
 			if err := l.saveLogEnd(); err != nil {
 				return err
 			}
-			if err := l.saveLastOutcomes(ctx, position); err != nil {
+			// A failed call only delays the skipped times until the next one.
+			times, _ := l.client.ListSkippedTimes(ctx)
+			if err := cmp.Or(l.saveSkippedTimes(times), l.saveLastOutcomes(ctx, position)); err != nil {
 				return err
 			}
 			outcomeTicker.Reset(segmentInterval)
@@ -218,6 +220,11 @@ func (l *logWriter) saveSegment(ctx context.Context, events []quire.WatchEvent) 
 		return err
 	}
 	if content.lastSharedVersions, err = listLastSharedVersions(ctx, l.client, name); err != nil {
+		return err
+	}
+	if times, err := l.client.ListSkippedTimes(ctx); err != nil {
+		return err
+	} else if err := l.saveSkippedTimes(times); err != nil {
 		return err
 	}
 	content.outages = listOutages(ctx, l.client, l.lastCommitTimeMs, content.commits)

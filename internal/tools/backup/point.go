@@ -161,6 +161,9 @@ func (s store) selectVersion(segments []segment, version quire.Version) (*restor
 
 // selectTime returns the latest state that is not after options.Time. It warns unless the log shows that no commit is in between.
 func (s store) selectTime(segments []segment, options Options) (*restorePoint, error) {
+	if err := s.checkTimeNotSkipped(segments, options.Time); err != nil {
+		return nil, err
+	}
 	timeMs := encodeTime(options.Time)
 	for base, err := range s.scanIntactManifests() {
 		if err != nil {

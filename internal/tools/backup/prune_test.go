@@ -310,3 +310,13 @@ func TestKnownIssueKeepRemovesTheSnapshotBeforeOverwritesOfEqualSize(t *testing.
 		}
 	})
 }
+
+func TestWarningOfADeclineStatesOnlyRecordedTotals(t *testing.T) {
+	var warning string
+	u := &updater{store: newTestStore(vfs.NewMem()).store, options: Options{KeepCount: 1, Warn: func(message string) { warning = message }}}
+	snapshots := []*manifest{{version: 2, objectCount: 221, byteCount: 5000, clusterID: "id"}, {version: 3, objectCount: 200, byteCount: 2000, clusterID: "id"}}
+	requireNoError(t, discardResult(u.selectExpiredVersions(snapshots, snapshots[1])))
+	if expected := "it has 221 objects of 5000 bytes, and later versions had only 2000 bytes;"; !strings.Contains(warning, expected) {
+		t.Errorf("the warning is %q, expected %q in it", warning, expected)
+	}
+}

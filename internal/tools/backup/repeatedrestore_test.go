@@ -132,8 +132,8 @@ func TestOverlappingPrefixRunUndoesNoLaterWrite(t *testing.T) {
 					changed = f.changeTenant()
 					return err
 				}))
-				if hasJoined := isResumed || readNumber == 2; hasJoined != (err == nil) || !hasJoined && !errors.Is(err, ErrAlreadyRestored) {
-					f.Errorf("with isResumed %t and readNumber %d, the overtaken run returned %v", isResumed, readNumber, err)
+				if err != nil {
+					f.Errorf("with isResumed %t and readNumber %d, the overtaken run returned %v, expected the success of their common restore", isResumed, readNumber, err)
 				}
 				requireTree(f.T, f.other, "acme/", changed)
 			})

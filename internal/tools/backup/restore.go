@@ -12,6 +12,7 @@ import (
 
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/base/release"
 )
 
 type restorer struct {
@@ -76,15 +77,21 @@ func (r *restorer) restoreCluster(ctx context.Context) (Summary, error) {
 	} else if err != nil {
 		return Summary{}, err
 	}
+	isFenced := false
 	if !isResumed {
 		if err := runSteps(ctx, r.checkErasure, r.requireUpgradedNode); err != nil {
+			return Summary{}, err
+		} else if isFenced, err = r.fenceEmptyCluster(ctx); err != nil {
 			return Summary{}, err
 		}
 	}
 	holdPath := r.generateHoldName(isResumed)
 	r.holdVersion(holdPath)
 	var startVersion quire.Version
-	if err = runSteps(ctx, r.loadVerifiedState, r.loadHistory, r.checkFenceImport, r.checkOutageImport); err == nil && !isResumed {
+	if err = runSteps(ctx, r.loadVerifiedState, r.loadHistory, r.checkFenceImport, r.checkOutageImport); err == nil && isFenced {
+		err = r.checkFence(ctx)
+	}
+	if err == nil && !isResumed {
 		var erasure []quire.RetentionOption
 		if r.options.CanErase {
 			erasure = append(erasure, quire.AllowErasure())
@@ -94,6 +101,9 @@ func (r *restorer) restoreCluster(ctx context.Context) (Summary, error) {
 	if err != nil {
 		if !isResumed && !errors.Is(err, quire.ErrOutcomeUnknown) {
 			r.removeHold(holdPath)
+		}
+		if isFenced && !errors.Is(err, ErrRestoreEnded) {
+			err = fmt.Errorf("%w; the cluster stays unavailable until a restore finishes, or `quire restore --abandon`", err)
 		}
 		return Summary{}, err
 	}
@@ -196,6 +206,43 @@ func (r *restorer) requireUpgradedNode(ctx context.Context) error {
 		return fmt.Errorf("a restore needs a running node of release 0.6.0 or later: %w", err)
 	}
 	return nil
+}
+
+// fenceEmptyCluster begins the fence before the backup is verified, so that no client takes the empty cluster for the restored one.
+// It does nothing before release.ClusterVersion7, since the fence would then cover the versions of the restored history.
+func (r *restorer) fenceEmptyCluster(ctx context.Context) (isFenced bool, err error) {
+	if isActive, err := r.waitForClusterVersion(ctx, release.ClusterVersion7); !isActive {
+		return false, err
+	}
+	emptyVersion, err := r.checkDestinationAtSnapshot(ctx)
+	if err == nil {
+		err = r.beginFence(ctx, emptyVersion)
+	}
+	if err != nil {
+		return false, err
+	}
+	// Another client may have written before the fence.
+	version, err := r.checkDestinationAtSnapshot(ctx)
+	if errors.Is(err, ErrClusterNotEmpty) && !errors.Is(err, errOtherRestore) {
+		err = errors.Join(err, r.client.EndRestoreFenceAt(ctx, "", wholeStoreSource, version))
+	}
+	return err == nil, err
+}
+
+// checkDestinationAtSnapshot is checkDestination at one version, which it returns also with a refusal. Any marker is a refusal.
+func (r *restorer) checkDestinationAtSnapshot(ctx context.Context) (quire.Version, error) {
+	snapshot, err := r.client.Snapshot(ctx)
+	if err != nil {
+		return 0, err
+	}
+	defer snapshot.Close()
+	if key, err := findMarkerKey(ctx, snapshot); err != nil {
+		return 0, err
+	} else if key != "" {
+		return snapshot.Version(), newOtherRestoreError(key)
+	}
+	_, err = r.checkDestination(ctx, snapshot)
+	return snapshot.Version(), err
 }
 
 // restoreKeys writes and compares the objects and the hidden records, behind the fence.
@@ -305,8 +352,10 @@ func (r *restorer) putMarker(ctx context.Context, tx *quire.Tx) (hasMarker bool,
 	return true, nil
 }
 
+var errOtherRestore = errors.New("an unfinished restore of another backup or run")
+
 func newOtherRestoreError(markerKey string) error {
-	return fmt.Errorf("%w: key %q marks an unfinished restore of another backup", ErrClusterNotEmpty, markerKey)
+	return fmt.Errorf("%w: key %q marks %w", ErrClusterNotEmpty, markerKey, errOtherRestore)
 }
 
 // checkDestination fails unless the cluster is empty or has the marker.

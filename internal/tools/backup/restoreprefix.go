@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -79,7 +80,7 @@ func restorePrefix(ctx context.Context, base *restorer) (Summary, error) {
 	holdPrefix := formatHoldPrefix(r.point.base.version) + r.client.GetClusterID()
 	holdName := fmt.Sprintf("%s.%x", holdPrefix, hashKey(r.destination))
 	r.holdVersion(holdName)
-	if err = r.beginRestore(ctx); err == nil {
+	if err = r.beginOrJoinFence(ctx); err == nil {
 		// A refused run may have removed the hold.
 		r.holdVersion(holdName)
 		err = r.completeRestore(ctx)
@@ -188,17 +189,17 @@ func (r prefixRestorer) checkOrJoin(ctx context.Context) (quire.Version, error) 
 	return snapshot, refusal
 }
 
-// beginRestore verifies the objects, and sets fenceSource. A run that has seen the fence of its restore never begins one.
-func (r prefixRestorer) beginRestore(ctx context.Context) error {
-	if _, err := r.checkOrJoin(ctx); err != nil {
-		return err
-	}
-	if err := r.loadVerifiedState(ctx); err != nil {
-		return err
-	}
-	if r.manifest.objectCount == 0 {
+// verifyObjects runs behind the fence, so that no write is accepted during it and then undone.
+func (r prefixRestorer) verifyObjects(ctx context.Context) error {
+	err := r.loadVerifiedState(ctx)
+	if err == nil && r.manifest.objectCount == 0 {
 		return fmt.Errorf("%w under prefix %q at version %d", ErrNoObjects, r.options.Prefix, r.point.version)
 	}
+	return err
+}
+
+// beginOrJoinFence sets fenceSource. A run that has seen the fence of its restore never begins one.
+func (r prefixRestorer) beginOrJoinFence(ctx context.Context) error {
 	for overlapErr := error(nil); ; {
 		snapshot, err := r.checkOrJoin(ctx)
 		if err != nil || r.fenceSource != "" {
@@ -220,9 +221,13 @@ func (r prefixRestorer) beginRestore(ctx context.Context) error {
 
 // completeRestore does the steps that the record does not show as done, and ends the fence.
 func (r prefixRestorer) completeRestore(ctx context.Context) error {
-	record, refusal, err := r.startRecord(ctx)
+	verificationErr := r.verifyObjects(ctx)
+	record, refusal, err := r.startRecord(ctx, verificationErr)
 	if err == nil && record.State == keyspace.RestoreRunning {
-		if err = r.writePrefix(ctx); err == nil {
+		if err = verificationErr; err == nil {
+			err = r.writePrefix(ctx)
+		}
+		if err == nil {
 			record, err = endRecord(ctx, r.client, record, keyspace.RestoreFinished)
 		}
 	}
@@ -240,8 +245,8 @@ func (r prefixRestorer) completeRestore(ctx context.Context) error {
 		return err
 	case err != nil:
 		return fmt.Errorf("%w: %w", ErrUnfinished, err)
-	case refusal != nil:
-		return refusal
+	case refusal != nil || verificationErr != nil:
+		return cmp.Or(refusal, verificationErr)
 	case record.State != keyspace.RestoreFinished:
 		return ErrRestoreEnded
 	}
@@ -249,8 +254,8 @@ func (r prefixRestorer) completeRestore(ctx context.Context) error {
 }
 
 // startRecord returns the record of the fence. If it has none, one transaction decides for all runs whether the restore
-// starts, and so only a restore without any write is stopped by a refusal.
-func (r prefixRestorer) startRecord(ctx context.Context) (record keyspace.RestoreRecord, refusal, err error) {
+// starts, and so only a restore without any write is stopped by a refusal or by verificationErr.
+func (r prefixRestorer) startRecord(ctx context.Context, verificationErr error) (record keyspace.RestoreRecord, refusal, err error) {
 	_, err = r.client.Transact(ctx, func(tx *quire.Tx) error {
 		refusal = nil
 		snapshot, err := tx.GetSnapshot(ctx)
@@ -266,11 +271,13 @@ func (r prefixRestorer) startRecord(ctx context.Context) (record keyspace.Restor
 		}
 		record.State, record.StartVersion, record.EndVersion = keyspace.RestoreRunning, snapshot, 0
 		if keyspace.HasRestoreID(r.fenceSource) {
-			if err := r.checkStart(ctx, tx); errors.Is(err, ErrAlreadyRestored) || errors.Is(err, ErrPrefixNotEmpty) {
-				refusal, record.State, record.EndVersion = err, keyspace.RestoreStopped, snapshot
+			if err := r.checkStart(ctx, tx); verificationErr != nil || errors.Is(err, ErrAlreadyRestored) || errors.Is(err, ErrPrefixNotEmpty) {
+				refusal, record.State, record.EndVersion = cmp.Or(verificationErr, err), keyspace.RestoreStopped, snapshot
 			} else if err != nil {
 				return err
 			}
+		} else if verificationErr != nil {
+			return verificationErr
 		}
 		if tx.Put(record.FormatKey(), nil, quire.WithMetadata(record.FormatMetadata())); refusal != nil {
 			return nil

@@ -4238,7 +4238,9 @@ type ListRepeatedTimesResponse struct {
 	Version uint64          `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	Times   []*RepeatedTime `protobuf:"bytes,2,rep,name=times,proto3" json:"times,omitempty"`
 	// The jumps of the version that the answering node knows, oldest first. A node of release 0.5.0 omits them.
-	VersionGaps   []*VersionGap `protobuf:"bytes,3,rep,name=version_gaps,json=versionGaps,proto3" json:"version_gaps,omitempty"`
+	VersionGaps []*VersionGap `protobuf:"bytes,3,rep,name=version_gaps,json=versionGaps,proto3" json:"version_gaps,omitempty"`
+	// Those that the answering node knows. A node of release 0.6.0 omits them.
+	SkippedTimes  []*SkippedTime `protobuf:"bytes,4,rep,name=skipped_times,json=skippedTimes,proto3" json:"skipped_times,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4294,6 +4296,67 @@ func (x *ListRepeatedTimesResponse) GetVersionGaps() []*VersionGap {
 	return nil
 }
 
+func (x *ListRepeatedTimesResponse) GetSkippedTimes() []*SkippedTime {
+	if x != nil {
+		return x.SkippedTimes
+	}
+	return nil
+}
+
+// SkippedTime is an exclusive range of Unix times that the clocks have stepped over, and then back into. The commits that
+// were made at those times have later ones.
+type SkippedTime struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	AfterMs       uint64                 `protobuf:"varint,1,opt,name=after_ms,json=afterMs,proto3" json:"after_ms,omitempty"`
+	BeforeMs      uint64                 `protobuf:"varint,2,opt,name=before_ms,json=beforeMs,proto3" json:"before_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SkippedTime) Reset() {
+	*x = SkippedTime{}
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[56]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SkippedTime) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SkippedTime) ProtoMessage() {}
+
+func (x *SkippedTime) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[56]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SkippedTime.ProtoReflect.Descriptor instead.
+func (*SkippedTime) Descriptor() ([]byte, []int) {
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{56}
+}
+
+func (x *SkippedTime) GetAfterMs() uint64 {
+	if x != nil {
+		return x.AfterMs
+	}
+	return 0
+}
+
+func (x *SkippedTime) GetBeforeMs() uint64 {
+	if x != nil {
+		return x.BeforeMs
+	}
+	return 0
+}
+
 // RepeatedTime is an inclusive range of Unix times. A version above last_version was written after all of
 // them, whatever its own change time is.
 type RepeatedTime struct {
@@ -4307,7 +4370,7 @@ type RepeatedTime struct {
 
 func (x *RepeatedTime) Reset() {
 	*x = RepeatedTime{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[56]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4319,7 +4382,7 @@ func (x *RepeatedTime) String() string {
 func (*RepeatedTime) ProtoMessage() {}
 
 func (x *RepeatedTime) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[56]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4332,7 +4395,7 @@ func (x *RepeatedTime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepeatedTime.ProtoReflect.Descriptor instead.
 func (*RepeatedTime) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{56}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *RepeatedTime) GetFirstMs() uint64 {
@@ -4376,7 +4439,7 @@ type RepairStatus struct {
 
 func (x *RepairStatus) Reset() {
 	*x = RepairStatus{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[57]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4388,7 +4451,7 @@ func (x *RepairStatus) String() string {
 func (*RepairStatus) ProtoMessage() {}
 
 func (x *RepairStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[57]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4401,7 +4464,7 @@ func (x *RepairStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairStatus.ProtoReflect.Descriptor instead.
 func (*RepairStatus) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{57}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *RepairStatus) GetDegradedShardCount() uint64 {
@@ -4496,7 +4559,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[58]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4508,7 +4571,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[58]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4521,7 +4584,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{58}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *NodeStatus) GetId() uint64 {
@@ -4707,7 +4770,7 @@ type ConfigureClusterRequest struct {
 
 func (x *ConfigureClusterRequest) Reset() {
 	*x = ConfigureClusterRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[59]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4719,7 +4782,7 @@ func (x *ConfigureClusterRequest) String() string {
 func (*ConfigureClusterRequest) ProtoMessage() {}
 
 func (x *ConfigureClusterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[59]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4732,7 +4795,7 @@ func (x *ConfigureClusterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigureClusterRequest.ProtoReflect.Descriptor instead.
 func (*ConfigureClusterRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{59}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *ConfigureClusterRequest) GetFaultTolerance() uint32 {
@@ -4775,7 +4838,7 @@ type ConfigureClusterResponse struct {
 
 func (x *ConfigureClusterResponse) Reset() {
 	*x = ConfigureClusterResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[60]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4787,7 +4850,7 @@ func (x *ConfigureClusterResponse) String() string {
 func (*ConfigureClusterResponse) ProtoMessage() {}
 
 func (x *ConfigureClusterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[60]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4800,7 +4863,7 @@ func (x *ConfigureClusterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigureClusterResponse.ProtoReflect.Descriptor instead.
 func (*ConfigureClusterResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{60}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *ConfigureClusterResponse) GetTargetFaultTolerance() uint32 {
@@ -4832,7 +4895,7 @@ type FinalizeUpgradeRequest struct {
 
 func (x *FinalizeUpgradeRequest) Reset() {
 	*x = FinalizeUpgradeRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[61]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4844,7 +4907,7 @@ func (x *FinalizeUpgradeRequest) String() string {
 func (*FinalizeUpgradeRequest) ProtoMessage() {}
 
 func (x *FinalizeUpgradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[61]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4857,7 +4920,7 @@ func (x *FinalizeUpgradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalizeUpgradeRequest.ProtoReflect.Descriptor instead.
 func (*FinalizeUpgradeRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{61}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{62}
 }
 
 type FinalizeUpgradeResponse struct {
@@ -4872,7 +4935,7 @@ type FinalizeUpgradeResponse struct {
 
 func (x *FinalizeUpgradeResponse) Reset() {
 	*x = FinalizeUpgradeResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[62]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4884,7 +4947,7 @@ func (x *FinalizeUpgradeResponse) String() string {
 func (*FinalizeUpgradeResponse) ProtoMessage() {}
 
 func (x *FinalizeUpgradeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[62]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4897,7 +4960,7 @@ func (x *FinalizeUpgradeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalizeUpgradeResponse.ProtoReflect.Descriptor instead.
 func (*FinalizeUpgradeResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{62}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{63}
 }
 
 func (x *FinalizeUpgradeResponse) GetClusterVersion() uint32 {
@@ -4924,7 +4987,7 @@ type RotateKeyRequest struct {
 
 func (x *RotateKeyRequest) Reset() {
 	*x = RotateKeyRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[63]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4936,7 +4999,7 @@ func (x *RotateKeyRequest) String() string {
 func (*RotateKeyRequest) ProtoMessage() {}
 
 func (x *RotateKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[63]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4949,7 +5012,7 @@ func (x *RotateKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RotateKeyRequest.ProtoReflect.Descriptor instead.
 func (*RotateKeyRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{63}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *RotateKeyRequest) GetRetire() bool {
@@ -4971,7 +5034,7 @@ type RotateKeyResponse struct {
 
 func (x *RotateKeyResponse) Reset() {
 	*x = RotateKeyResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[64]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4983,7 +5046,7 @@ func (x *RotateKeyResponse) String() string {
 func (*RotateKeyResponse) ProtoMessage() {}
 
 func (x *RotateKeyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[64]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4996,7 +5059,7 @@ func (x *RotateKeyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RotateKeyResponse.ProtoReflect.Descriptor instead.
 func (*RotateKeyResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{64}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *RotateKeyResponse) GetPendingNodes() []uint64 {
@@ -5027,7 +5090,7 @@ type DrainNodeRequest struct {
 
 func (x *DrainNodeRequest) Reset() {
 	*x = DrainNodeRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[65]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5039,7 +5102,7 @@ func (x *DrainNodeRequest) String() string {
 func (*DrainNodeRequest) ProtoMessage() {}
 
 func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[65]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5052,7 +5115,7 @@ func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeRequest.ProtoReflect.Descriptor instead.
 func (*DrainNodeRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{65}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *DrainNodeRequest) GetNodeId() uint64 {
@@ -5084,7 +5147,7 @@ type DrainNodeResponse struct {
 
 func (x *DrainNodeResponse) Reset() {
 	*x = DrainNodeResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[66]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5096,7 +5159,7 @@ func (x *DrainNodeResponse) String() string {
 func (*DrainNodeResponse) ProtoMessage() {}
 
 func (x *DrainNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[66]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5109,7 +5172,7 @@ func (x *DrainNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeResponse.ProtoReflect.Descriptor instead.
 func (*DrainNodeResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{66}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{67}
 }
 
 type RemoveNodeRequest struct {
@@ -5127,7 +5190,7 @@ type RemoveNodeRequest struct {
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[67]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5139,7 +5202,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[67]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5152,7 +5215,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{67}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{68}
 }
 
 func (x *RemoveNodeRequest) GetNodeId() uint64 {
@@ -5191,7 +5254,7 @@ type RemoveNodeResponse struct {
 
 func (x *RemoveNodeResponse) Reset() {
 	*x = RemoveNodeResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[68]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5203,7 +5266,7 @@ func (x *RemoveNodeResponse) String() string {
 func (*RemoveNodeResponse) ProtoMessage() {}
 
 func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[68]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5216,7 +5279,7 @@ func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeResponse.ProtoReflect.Descriptor instead.
 func (*RemoveNodeResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{68}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{69}
 }
 
 type RecoverClusterRequest struct {
@@ -5232,7 +5295,7 @@ type RecoverClusterRequest struct {
 
 func (x *RecoverClusterRequest) Reset() {
 	*x = RecoverClusterRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[69]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5244,7 +5307,7 @@ func (x *RecoverClusterRequest) String() string {
 func (*RecoverClusterRequest) ProtoMessage() {}
 
 func (x *RecoverClusterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[69]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5257,7 +5320,7 @@ func (x *RecoverClusterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverClusterRequest.ProtoReflect.Descriptor instead.
 func (*RecoverClusterRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{69}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{70}
 }
 
 func (x *RecoverClusterRequest) GetAbandonedVoters() []uint64 {
@@ -5297,7 +5360,7 @@ type RecoverClusterResponse struct {
 
 func (x *RecoverClusterResponse) Reset() {
 	*x = RecoverClusterResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[70]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5309,7 +5372,7 @@ func (x *RecoverClusterResponse) String() string {
 func (*RecoverClusterResponse) ProtoMessage() {}
 
 func (x *RecoverClusterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[70]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5322,7 +5385,7 @@ func (x *RecoverClusterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverClusterResponse.ProtoReflect.Descriptor instead.
 func (*RecoverClusterResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{70}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *RecoverClusterResponse) GetLeader() uint64 {
@@ -5393,7 +5456,7 @@ type ResumeClusterRequest struct {
 
 func (x *ResumeClusterRequest) Reset() {
 	*x = ResumeClusterRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[71]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5405,7 +5468,7 @@ func (x *ResumeClusterRequest) String() string {
 func (*ResumeClusterRequest) ProtoMessage() {}
 
 func (x *ResumeClusterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[71]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5418,7 +5481,7 @@ func (x *ResumeClusterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumeClusterRequest.ProtoReflect.Descriptor instead.
 func (*ResumeClusterRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{71}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *ResumeClusterRequest) GetLostVoters() []uint64 {
@@ -5443,7 +5506,7 @@ type ResumeClusterResponse struct {
 
 func (x *ResumeClusterResponse) Reset() {
 	*x = ResumeClusterResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[72]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5455,7 +5518,7 @@ func (x *ResumeClusterResponse) String() string {
 func (*ResumeClusterResponse) ProtoMessage() {}
 
 func (x *ResumeClusterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[72]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5468,7 +5531,7 @@ func (x *ResumeClusterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumeClusterResponse.ProtoReflect.Descriptor instead.
 func (*ResumeClusterResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{72}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{73}
 }
 
 type VoterStatus struct {
@@ -5485,7 +5548,7 @@ type VoterStatus struct {
 
 func (x *VoterStatus) Reset() {
 	*x = VoterStatus{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[73]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5497,7 +5560,7 @@ func (x *VoterStatus) String() string {
 func (*VoterStatus) ProtoMessage() {}
 
 func (x *VoterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[73]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5510,7 +5573,7 @@ func (x *VoterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoterStatus.ProtoReflect.Descriptor instead.
 func (*VoterStatus) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{73}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{74}
 }
 
 func (x *VoterStatus) GetId() uint64 {
@@ -5567,7 +5630,7 @@ type BeginHistoryRequest struct {
 
 func (x *BeginHistoryRequest) Reset() {
 	*x = BeginHistoryRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[74]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5579,7 +5642,7 @@ func (x *BeginHistoryRequest) String() string {
 func (*BeginHistoryRequest) ProtoMessage() {}
 
 func (x *BeginHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[74]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5592,7 +5655,7 @@ func (x *BeginHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginHistoryRequest.ProtoReflect.Descriptor instead.
 func (*BeginHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{74}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *BeginHistoryRequest) GetId() uint64 {
@@ -5640,7 +5703,7 @@ type BeginHistoryResponse struct {
 
 func (x *BeginHistoryResponse) Reset() {
 	*x = BeginHistoryResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[75]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5652,7 +5715,7 @@ func (x *BeginHistoryResponse) String() string {
 func (*BeginHistoryResponse) ProtoMessage() {}
 
 func (x *BeginHistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[75]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5665,7 +5728,7 @@ func (x *BeginHistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginHistoryResponse.ProtoReflect.Descriptor instead.
 func (*BeginHistoryResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{75}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *BeginHistoryResponse) GetVersion() uint64 {
@@ -5689,7 +5752,7 @@ type ExportOutcomesRequest struct {
 
 func (x *ExportOutcomesRequest) Reset() {
 	*x = ExportOutcomesRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[76]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5701,7 +5764,7 @@ func (x *ExportOutcomesRequest) String() string {
 func (*ExportOutcomesRequest) ProtoMessage() {}
 
 func (x *ExportOutcomesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[76]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5714,7 +5777,7 @@ func (x *ExportOutcomesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportOutcomesRequest.ProtoReflect.Descriptor instead.
 func (*ExportOutcomesRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{76}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *ExportOutcomesRequest) GetVersion() uint64 {
@@ -5756,7 +5819,7 @@ type ExportOutcomesResponse struct {
 
 func (x *ExportOutcomesResponse) Reset() {
 	*x = ExportOutcomesResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[77]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5768,7 +5831,7 @@ func (x *ExportOutcomesResponse) String() string {
 func (*ExportOutcomesResponse) ProtoMessage() {}
 
 func (x *ExportOutcomesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[77]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5781,7 +5844,7 @@ func (x *ExportOutcomesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportOutcomesResponse.ProtoReflect.Descriptor instead.
 func (*ExportOutcomesResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{77}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *ExportOutcomesResponse) GetPage() []byte {
@@ -5830,7 +5893,7 @@ type ImportOutcomesRequest struct {
 
 func (x *ImportOutcomesRequest) Reset() {
 	*x = ImportOutcomesRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[78]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5842,7 +5905,7 @@ func (x *ImportOutcomesRequest) String() string {
 func (*ImportOutcomesRequest) ProtoMessage() {}
 
 func (x *ImportOutcomesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[78]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5855,7 +5918,7 @@ func (x *ImportOutcomesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportOutcomesRequest.ProtoReflect.Descriptor instead.
 func (*ImportOutcomesRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{78}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *ImportOutcomesRequest) GetPage() []byte {
@@ -5880,7 +5943,7 @@ type ImportOutcomesResponse struct {
 
 func (x *ImportOutcomesResponse) Reset() {
 	*x = ImportOutcomesResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[79]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5892,7 +5955,7 @@ func (x *ImportOutcomesResponse) String() string {
 func (*ImportOutcomesResponse) ProtoMessage() {}
 
 func (x *ImportOutcomesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[79]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5905,7 +5968,7 @@ func (x *ImportOutcomesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportOutcomesResponse.ProtoReflect.Descriptor instead.
 func (*ImportOutcomesResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{79}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{80}
 }
 
 type GetRestoreFenceRequest struct {
@@ -5917,7 +5980,7 @@ type GetRestoreFenceRequest struct {
 
 func (x *GetRestoreFenceRequest) Reset() {
 	*x = GetRestoreFenceRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[80]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5929,7 +5992,7 @@ func (x *GetRestoreFenceRequest) String() string {
 func (*GetRestoreFenceRequest) ProtoMessage() {}
 
 func (x *GetRestoreFenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[80]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5942,7 +6005,7 @@ func (x *GetRestoreFenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRestoreFenceRequest.ProtoReflect.Descriptor instead.
 func (*GetRestoreFenceRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{80}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{81}
 }
 
 func (x *GetRestoreFenceRequest) GetPrefix() string {
@@ -5966,7 +6029,7 @@ type GetRestoreFenceResponse struct {
 
 func (x *GetRestoreFenceResponse) Reset() {
 	*x = GetRestoreFenceResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[81]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5978,7 +6041,7 @@ func (x *GetRestoreFenceResponse) String() string {
 func (*GetRestoreFenceResponse) ProtoMessage() {}
 
 func (x *GetRestoreFenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[81]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5991,7 +6054,7 @@ func (x *GetRestoreFenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRestoreFenceResponse.ProtoReflect.Descriptor instead.
 func (*GetRestoreFenceResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{81}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *GetRestoreFenceResponse) GetSource() string {
@@ -6030,7 +6093,7 @@ type RestoreFence struct {
 
 func (x *RestoreFence) Reset() {
 	*x = RestoreFence{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[82]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6042,7 +6105,7 @@ func (x *RestoreFence) String() string {
 func (*RestoreFence) ProtoMessage() {}
 
 func (x *RestoreFence) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[82]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6055,7 +6118,7 @@ func (x *RestoreFence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreFence.ProtoReflect.Descriptor instead.
 func (*RestoreFence) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{82}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *RestoreFence) GetPrefix() string {
@@ -6105,7 +6168,7 @@ type SetRestoreFenceRequest struct {
 
 func (x *SetRestoreFenceRequest) Reset() {
 	*x = SetRestoreFenceRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[83]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6117,7 +6180,7 @@ func (x *SetRestoreFenceRequest) String() string {
 func (*SetRestoreFenceRequest) ProtoMessage() {}
 
 func (x *SetRestoreFenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[83]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6130,7 +6193,7 @@ func (x *SetRestoreFenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRestoreFenceRequest.ProtoReflect.Descriptor instead.
 func (*SetRestoreFenceRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{83}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *SetRestoreFenceRequest) GetPrefix() string {
@@ -6178,7 +6241,7 @@ type SetRestoreFenceResponse struct {
 
 func (x *SetRestoreFenceResponse) Reset() {
 	*x = SetRestoreFenceResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[84]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6190,7 +6253,7 @@ func (x *SetRestoreFenceResponse) String() string {
 func (*SetRestoreFenceResponse) ProtoMessage() {}
 
 func (x *SetRestoreFenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[84]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6203,7 +6266,7 @@ func (x *SetRestoreFenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRestoreFenceResponse.ProtoReflect.Descriptor instead.
 func (*SetRestoreFenceResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{84}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *SetRestoreFenceResponse) GetWasActive() bool {
@@ -6576,11 +6639,15 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\rlast_assigned\x18\x02 \x01(\x04R\flastAssigned\x12\x10\n" +
 	"\x03end\x18\x03 \x01(\x04R\x03end\x12\x17\n" +
 	"\atime_ms\x18\x04 \x01(\x04R\x06timeMs\"\x1a\n" +
-	"\x18ListRepeatedTimesRequest\"\x9c\x01\n" +
+	"\x18ListRepeatedTimesRequest\"\xd8\x01\n" +
 	"\x19ListRepeatedTimesResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12,\n" +
 	"\x05times\x18\x02 \x03(\v2\x16.quire.v1.RepeatedTimeR\x05times\x127\n" +
-	"\fversion_gaps\x18\x03 \x03(\v2\x14.quire.v1.VersionGapR\vversionGaps\"e\n" +
+	"\fversion_gaps\x18\x03 \x03(\v2\x14.quire.v1.VersionGapR\vversionGaps\x12:\n" +
+	"\rskipped_times\x18\x04 \x03(\v2\x15.quire.v1.SkippedTimeR\fskippedTimes\"E\n" +
+	"\vSkippedTime\x12\x19\n" +
+	"\bafter_ms\x18\x01 \x01(\x04R\aafterMs\x12\x1b\n" +
+	"\tbefore_ms\x18\x02 \x01(\x04R\bbeforeMs\"e\n" +
 	"\fRepeatedTime\x12\x19\n" +
 	"\bfirst_ms\x18\x01 \x01(\x04R\afirstMs\x12\x17\n" +
 	"\alast_ms\x18\x02 \x01(\x04R\x06lastMs\x12!\n" +
@@ -6774,7 +6841,7 @@ func file_proto_quire_v1_quire_proto_rawDescGZIP() []byte {
 	return file_proto_quire_v1_quire_proto_rawDescData
 }
 
-var file_proto_quire_v1_quire_proto_msgTypes = make([]protoimpl.MessageInfo, 88)
+var file_proto_quire_v1_quire_proto_msgTypes = make([]protoimpl.MessageInfo, 89)
 var file_proto_quire_v1_quire_proto_goTypes = []any{
 	(*ErrorDetail)(nil),               // 0: quire.v1.ErrorDetail
 	(*KeyRange)(nil),                  // 1: quire.v1.KeyRange
@@ -6832,41 +6899,42 @@ var file_proto_quire_v1_quire_proto_goTypes = []any{
 	(*VersionGap)(nil),                // 53: quire.v1.VersionGap
 	(*ListRepeatedTimesRequest)(nil),  // 54: quire.v1.ListRepeatedTimesRequest
 	(*ListRepeatedTimesResponse)(nil), // 55: quire.v1.ListRepeatedTimesResponse
-	(*RepeatedTime)(nil),              // 56: quire.v1.RepeatedTime
-	(*RepairStatus)(nil),              // 57: quire.v1.RepairStatus
-	(*NodeStatus)(nil),                // 58: quire.v1.NodeStatus
-	(*ConfigureClusterRequest)(nil),   // 59: quire.v1.ConfigureClusterRequest
-	(*ConfigureClusterResponse)(nil),  // 60: quire.v1.ConfigureClusterResponse
-	(*FinalizeUpgradeRequest)(nil),    // 61: quire.v1.FinalizeUpgradeRequest
-	(*FinalizeUpgradeResponse)(nil),   // 62: quire.v1.FinalizeUpgradeResponse
-	(*RotateKeyRequest)(nil),          // 63: quire.v1.RotateKeyRequest
-	(*RotateKeyResponse)(nil),         // 64: quire.v1.RotateKeyResponse
-	(*DrainNodeRequest)(nil),          // 65: quire.v1.DrainNodeRequest
-	(*DrainNodeResponse)(nil),         // 66: quire.v1.DrainNodeResponse
-	(*RemoveNodeRequest)(nil),         // 67: quire.v1.RemoveNodeRequest
-	(*RemoveNodeResponse)(nil),        // 68: quire.v1.RemoveNodeResponse
-	(*RecoverClusterRequest)(nil),     // 69: quire.v1.RecoverClusterRequest
-	(*RecoverClusterResponse)(nil),    // 70: quire.v1.RecoverClusterResponse
-	(*ResumeClusterRequest)(nil),      // 71: quire.v1.ResumeClusterRequest
-	(*ResumeClusterResponse)(nil),     // 72: quire.v1.ResumeClusterResponse
-	(*VoterStatus)(nil),               // 73: quire.v1.VoterStatus
-	(*BeginHistoryRequest)(nil),       // 74: quire.v1.BeginHistoryRequest
-	(*BeginHistoryResponse)(nil),      // 75: quire.v1.BeginHistoryResponse
-	(*ExportOutcomesRequest)(nil),     // 76: quire.v1.ExportOutcomesRequest
-	(*ExportOutcomesResponse)(nil),    // 77: quire.v1.ExportOutcomesResponse
-	(*ImportOutcomesRequest)(nil),     // 78: quire.v1.ImportOutcomesRequest
-	(*ImportOutcomesResponse)(nil),    // 79: quire.v1.ImportOutcomesResponse
-	(*GetRestoreFenceRequest)(nil),    // 80: quire.v1.GetRestoreFenceRequest
-	(*GetRestoreFenceResponse)(nil),   // 81: quire.v1.GetRestoreFenceResponse
-	(*RestoreFence)(nil),              // 82: quire.v1.RestoreFence
-	(*SetRestoreFenceRequest)(nil),    // 83: quire.v1.SetRestoreFenceRequest
-	(*SetRestoreFenceResponse)(nil),   // 84: quire.v1.SetRestoreFenceResponse
-	nil,                               // 85: quire.v1.ObjectInfo.MetadataEntry
-	nil,                               // 86: quire.v1.Put.MetadataEntry
-	nil,                               // 87: quire.v1.Attributes.MetadataEntry
+	(*SkippedTime)(nil),               // 56: quire.v1.SkippedTime
+	(*RepeatedTime)(nil),              // 57: quire.v1.RepeatedTime
+	(*RepairStatus)(nil),              // 58: quire.v1.RepairStatus
+	(*NodeStatus)(nil),                // 59: quire.v1.NodeStatus
+	(*ConfigureClusterRequest)(nil),   // 60: quire.v1.ConfigureClusterRequest
+	(*ConfigureClusterResponse)(nil),  // 61: quire.v1.ConfigureClusterResponse
+	(*FinalizeUpgradeRequest)(nil),    // 62: quire.v1.FinalizeUpgradeRequest
+	(*FinalizeUpgradeResponse)(nil),   // 63: quire.v1.FinalizeUpgradeResponse
+	(*RotateKeyRequest)(nil),          // 64: quire.v1.RotateKeyRequest
+	(*RotateKeyResponse)(nil),         // 65: quire.v1.RotateKeyResponse
+	(*DrainNodeRequest)(nil),          // 66: quire.v1.DrainNodeRequest
+	(*DrainNodeResponse)(nil),         // 67: quire.v1.DrainNodeResponse
+	(*RemoveNodeRequest)(nil),         // 68: quire.v1.RemoveNodeRequest
+	(*RemoveNodeResponse)(nil),        // 69: quire.v1.RemoveNodeResponse
+	(*RecoverClusterRequest)(nil),     // 70: quire.v1.RecoverClusterRequest
+	(*RecoverClusterResponse)(nil),    // 71: quire.v1.RecoverClusterResponse
+	(*ResumeClusterRequest)(nil),      // 72: quire.v1.ResumeClusterRequest
+	(*ResumeClusterResponse)(nil),     // 73: quire.v1.ResumeClusterResponse
+	(*VoterStatus)(nil),               // 74: quire.v1.VoterStatus
+	(*BeginHistoryRequest)(nil),       // 75: quire.v1.BeginHistoryRequest
+	(*BeginHistoryResponse)(nil),      // 76: quire.v1.BeginHistoryResponse
+	(*ExportOutcomesRequest)(nil),     // 77: quire.v1.ExportOutcomesRequest
+	(*ExportOutcomesResponse)(nil),    // 78: quire.v1.ExportOutcomesResponse
+	(*ImportOutcomesRequest)(nil),     // 79: quire.v1.ImportOutcomesRequest
+	(*ImportOutcomesResponse)(nil),    // 80: quire.v1.ImportOutcomesResponse
+	(*GetRestoreFenceRequest)(nil),    // 81: quire.v1.GetRestoreFenceRequest
+	(*GetRestoreFenceResponse)(nil),   // 82: quire.v1.GetRestoreFenceResponse
+	(*RestoreFence)(nil),              // 83: quire.v1.RestoreFence
+	(*SetRestoreFenceRequest)(nil),    // 84: quire.v1.SetRestoreFenceRequest
+	(*SetRestoreFenceResponse)(nil),   // 85: quire.v1.SetRestoreFenceResponse
+	nil,                               // 86: quire.v1.ObjectInfo.MetadataEntry
+	nil,                               // 87: quire.v1.Put.MetadataEntry
+	nil,                               // 88: quire.v1.Attributes.MetadataEntry
 }
 var file_proto_quire_v1_quire_proto_depIdxs = []int32{
-	85, // 0: quire.v1.ObjectInfo.metadata:type_name -> quire.v1.ObjectInfo.MetadataEntry
+	86, // 0: quire.v1.ObjectInfo.metadata:type_name -> quire.v1.ObjectInfo.MetadataEntry
 	4,  // 1: quire.v1.ReadRequest.gets:type_name -> quire.v1.Get
 	5,  // 2: quire.v1.ReadRequest.lists:type_name -> quire.v1.List
 	7,  // 3: quire.v1.ReadResponse.gets:type_name -> quire.v1.GetResult
@@ -6883,10 +6951,10 @@ var file_proto_quire_v1_quire_proto_depIdxs = []int32{
 	23, // 14: quire.v1.Write.delete:type_name -> quire.v1.Delete
 	24, // 15: quire.v1.Write.move:type_name -> quire.v1.Transfer
 	24, // 16: quire.v1.Write.copy:type_name -> quire.v1.Transfer
-	86, // 17: quire.v1.Put.metadata:type_name -> quire.v1.Put.MetadataEntry
+	87, // 17: quire.v1.Put.metadata:type_name -> quire.v1.Put.MetadataEntry
 	27, // 18: quire.v1.Transfer.attributes:type_name -> quire.v1.Attributes
 	25, // 19: quire.v1.Transfer.past:type_name -> quire.v1.PastSource
-	87, // 20: quire.v1.Attributes.metadata:type_name -> quire.v1.Attributes.MetadataEntry
+	88, // 20: quire.v1.Attributes.metadata:type_name -> quire.v1.Attributes.MetadataEntry
 	28, // 21: quire.v1.CommitResponse.outcome:type_name -> quire.v1.Outcome
 	1,  // 22: quire.v1.CommitResponse.conflict_range:type_name -> quire.v1.KeyRange
 	30, // 23: quire.v1.CommitResponse.contention:type_name -> quire.v1.Contention
@@ -6895,80 +6963,81 @@ var file_proto_quire_v1_quire_proto_depIdxs = []int32{
 	28, // 26: quire.v1.ResolveOutcomeResponse.outcome:type_name -> quire.v1.Outcome
 	46, // 27: quire.v1.InitClusterRequest.settings:type_name -> quire.v1.ClusterSettings
 	50, // 28: quire.v1.GetEndpointsResponse.endpoints:type_name -> quire.v1.Endpoint
-	58, // 29: quire.v1.GetClusterStatusResponse.nodes:type_name -> quire.v1.NodeStatus
-	57, // 30: quire.v1.GetClusterStatusResponse.repair:type_name -> quire.v1.RepairStatus
+	59, // 29: quire.v1.GetClusterStatusResponse.nodes:type_name -> quire.v1.NodeStatus
+	58, // 30: quire.v1.GetClusterStatusResponse.repair:type_name -> quire.v1.RepairStatus
 	46, // 31: quire.v1.GetClusterStatusResponse.settings:type_name -> quire.v1.ClusterSettings
 	53, // 32: quire.v1.GetClusterStatusResponse.version_gaps:type_name -> quire.v1.VersionGap
-	56, // 33: quire.v1.ListRepeatedTimesResponse.times:type_name -> quire.v1.RepeatedTime
+	57, // 33: quire.v1.ListRepeatedTimesResponse.times:type_name -> quire.v1.RepeatedTime
 	53, // 34: quire.v1.ListRepeatedTimesResponse.version_gaps:type_name -> quire.v1.VersionGap
-	46, // 35: quire.v1.ConfigureClusterRequest.settings:type_name -> quire.v1.ClusterSettings
-	46, // 36: quire.v1.ConfigureClusterResponse.settings:type_name -> quire.v1.ClusterSettings
-	73, // 37: quire.v1.RecoverClusterResponse.voters:type_name -> quire.v1.VoterStatus
-	82, // 38: quire.v1.GetRestoreFenceResponse.fences:type_name -> quire.v1.RestoreFence
-	82, // 39: quire.v1.SetRestoreFenceRequest.successors:type_name -> quire.v1.RestoreFence
-	3,  // 40: quire.v1.StoreService.Read:input_type -> quire.v1.ReadRequest
-	10, // 41: quire.v1.StoreService.ReadBody:input_type -> quire.v1.ReadBodyRequest
-	12, // 42: quire.v1.StoreService.UploadPart:input_type -> quire.v1.UploadPartRequest
-	14, // 43: quire.v1.StoreService.FinishUpload:input_type -> quire.v1.FinishUploadRequest
-	16, // 44: quire.v1.StoreService.RenewUpload:input_type -> quire.v1.RenewUploadRequest
-	18, // 45: quire.v1.StoreService.Commit:input_type -> quire.v1.CommitRequest
-	31, // 46: quire.v1.StoreService.TakeTurn:input_type -> quire.v1.TakeTurnRequest
-	35, // 47: quire.v1.StoreService.EndTurn:input_type -> quire.v1.EndTurnRequest
-	33, // 48: quire.v1.StoreService.ConfirmSnapshot:input_type -> quire.v1.ConfirmSnapshotRequest
-	37, // 49: quire.v1.StoreService.GetOutcome:input_type -> quire.v1.GetOutcomeRequest
-	39, // 50: quire.v1.StoreService.ResolveOutcome:input_type -> quire.v1.ResolveOutcomeRequest
-	41, // 51: quire.v1.StoreService.PinSnapshot:input_type -> quire.v1.PinSnapshotRequest
-	43, // 52: quire.v1.StoreService.UnpinSnapshot:input_type -> quire.v1.UnpinSnapshotRequest
-	45, // 53: quire.v1.ClusterService.InitCluster:input_type -> quire.v1.InitClusterRequest
-	48, // 54: quire.v1.ClusterService.GetEndpoints:input_type -> quire.v1.GetEndpointsRequest
-	51, // 55: quire.v1.ClusterService.GetClusterStatus:input_type -> quire.v1.GetClusterStatusRequest
-	59, // 56: quire.v1.ClusterService.ConfigureCluster:input_type -> quire.v1.ConfigureClusterRequest
-	61, // 57: quire.v1.ClusterService.FinalizeUpgrade:input_type -> quire.v1.FinalizeUpgradeRequest
-	63, // 58: quire.v1.ClusterService.RotateKey:input_type -> quire.v1.RotateKeyRequest
-	65, // 59: quire.v1.ClusterService.DrainNode:input_type -> quire.v1.DrainNodeRequest
-	67, // 60: quire.v1.ClusterService.RemoveNode:input_type -> quire.v1.RemoveNodeRequest
-	69, // 61: quire.v1.ClusterService.RecoverCluster:input_type -> quire.v1.RecoverClusterRequest
-	71, // 62: quire.v1.ClusterService.ResumeCluster:input_type -> quire.v1.ResumeClusterRequest
-	74, // 63: quire.v1.ClusterService.BeginHistory:input_type -> quire.v1.BeginHistoryRequest
-	76, // 64: quire.v1.ClusterService.ExportOutcomes:input_type -> quire.v1.ExportOutcomesRequest
-	78, // 65: quire.v1.ClusterService.ImportOutcomes:input_type -> quire.v1.ImportOutcomesRequest
-	54, // 66: quire.v1.ClusterService.ListRepeatedTimes:input_type -> quire.v1.ListRepeatedTimesRequest
-	83, // 67: quire.v1.ClusterService.SetRestoreFence:input_type -> quire.v1.SetRestoreFenceRequest
-	80, // 68: quire.v1.ClusterService.GetRestoreFence:input_type -> quire.v1.GetRestoreFenceRequest
-	6,  // 69: quire.v1.StoreService.Read:output_type -> quire.v1.ReadResponse
-	11, // 70: quire.v1.StoreService.ReadBody:output_type -> quire.v1.ReadBodyResponse
-	13, // 71: quire.v1.StoreService.UploadPart:output_type -> quire.v1.UploadPartResponse
-	15, // 72: quire.v1.StoreService.FinishUpload:output_type -> quire.v1.FinishUploadResponse
-	17, // 73: quire.v1.StoreService.RenewUpload:output_type -> quire.v1.RenewUploadResponse
-	29, // 74: quire.v1.StoreService.Commit:output_type -> quire.v1.CommitResponse
-	32, // 75: quire.v1.StoreService.TakeTurn:output_type -> quire.v1.TakeTurnResponse
-	36, // 76: quire.v1.StoreService.EndTurn:output_type -> quire.v1.EndTurnResponse
-	34, // 77: quire.v1.StoreService.ConfirmSnapshot:output_type -> quire.v1.ConfirmSnapshotResponse
-	38, // 78: quire.v1.StoreService.GetOutcome:output_type -> quire.v1.GetOutcomeResponse
-	40, // 79: quire.v1.StoreService.ResolveOutcome:output_type -> quire.v1.ResolveOutcomeResponse
-	42, // 80: quire.v1.StoreService.PinSnapshot:output_type -> quire.v1.PinSnapshotResponse
-	44, // 81: quire.v1.StoreService.UnpinSnapshot:output_type -> quire.v1.UnpinSnapshotResponse
-	47, // 82: quire.v1.ClusterService.InitCluster:output_type -> quire.v1.InitClusterResponse
-	49, // 83: quire.v1.ClusterService.GetEndpoints:output_type -> quire.v1.GetEndpointsResponse
-	52, // 84: quire.v1.ClusterService.GetClusterStatus:output_type -> quire.v1.GetClusterStatusResponse
-	60, // 85: quire.v1.ClusterService.ConfigureCluster:output_type -> quire.v1.ConfigureClusterResponse
-	62, // 86: quire.v1.ClusterService.FinalizeUpgrade:output_type -> quire.v1.FinalizeUpgradeResponse
-	64, // 87: quire.v1.ClusterService.RotateKey:output_type -> quire.v1.RotateKeyResponse
-	66, // 88: quire.v1.ClusterService.DrainNode:output_type -> quire.v1.DrainNodeResponse
-	68, // 89: quire.v1.ClusterService.RemoveNode:output_type -> quire.v1.RemoveNodeResponse
-	70, // 90: quire.v1.ClusterService.RecoverCluster:output_type -> quire.v1.RecoverClusterResponse
-	72, // 91: quire.v1.ClusterService.ResumeCluster:output_type -> quire.v1.ResumeClusterResponse
-	75, // 92: quire.v1.ClusterService.BeginHistory:output_type -> quire.v1.BeginHistoryResponse
-	77, // 93: quire.v1.ClusterService.ExportOutcomes:output_type -> quire.v1.ExportOutcomesResponse
-	79, // 94: quire.v1.ClusterService.ImportOutcomes:output_type -> quire.v1.ImportOutcomesResponse
-	55, // 95: quire.v1.ClusterService.ListRepeatedTimes:output_type -> quire.v1.ListRepeatedTimesResponse
-	84, // 96: quire.v1.ClusterService.SetRestoreFence:output_type -> quire.v1.SetRestoreFenceResponse
-	81, // 97: quire.v1.ClusterService.GetRestoreFence:output_type -> quire.v1.GetRestoreFenceResponse
-	69, // [69:98] is the sub-list for method output_type
-	40, // [40:69] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	56, // 35: quire.v1.ListRepeatedTimesResponse.skipped_times:type_name -> quire.v1.SkippedTime
+	46, // 36: quire.v1.ConfigureClusterRequest.settings:type_name -> quire.v1.ClusterSettings
+	46, // 37: quire.v1.ConfigureClusterResponse.settings:type_name -> quire.v1.ClusterSettings
+	74, // 38: quire.v1.RecoverClusterResponse.voters:type_name -> quire.v1.VoterStatus
+	83, // 39: quire.v1.GetRestoreFenceResponse.fences:type_name -> quire.v1.RestoreFence
+	83, // 40: quire.v1.SetRestoreFenceRequest.successors:type_name -> quire.v1.RestoreFence
+	3,  // 41: quire.v1.StoreService.Read:input_type -> quire.v1.ReadRequest
+	10, // 42: quire.v1.StoreService.ReadBody:input_type -> quire.v1.ReadBodyRequest
+	12, // 43: quire.v1.StoreService.UploadPart:input_type -> quire.v1.UploadPartRequest
+	14, // 44: quire.v1.StoreService.FinishUpload:input_type -> quire.v1.FinishUploadRequest
+	16, // 45: quire.v1.StoreService.RenewUpload:input_type -> quire.v1.RenewUploadRequest
+	18, // 46: quire.v1.StoreService.Commit:input_type -> quire.v1.CommitRequest
+	31, // 47: quire.v1.StoreService.TakeTurn:input_type -> quire.v1.TakeTurnRequest
+	35, // 48: quire.v1.StoreService.EndTurn:input_type -> quire.v1.EndTurnRequest
+	33, // 49: quire.v1.StoreService.ConfirmSnapshot:input_type -> quire.v1.ConfirmSnapshotRequest
+	37, // 50: quire.v1.StoreService.GetOutcome:input_type -> quire.v1.GetOutcomeRequest
+	39, // 51: quire.v1.StoreService.ResolveOutcome:input_type -> quire.v1.ResolveOutcomeRequest
+	41, // 52: quire.v1.StoreService.PinSnapshot:input_type -> quire.v1.PinSnapshotRequest
+	43, // 53: quire.v1.StoreService.UnpinSnapshot:input_type -> quire.v1.UnpinSnapshotRequest
+	45, // 54: quire.v1.ClusterService.InitCluster:input_type -> quire.v1.InitClusterRequest
+	48, // 55: quire.v1.ClusterService.GetEndpoints:input_type -> quire.v1.GetEndpointsRequest
+	51, // 56: quire.v1.ClusterService.GetClusterStatus:input_type -> quire.v1.GetClusterStatusRequest
+	60, // 57: quire.v1.ClusterService.ConfigureCluster:input_type -> quire.v1.ConfigureClusterRequest
+	62, // 58: quire.v1.ClusterService.FinalizeUpgrade:input_type -> quire.v1.FinalizeUpgradeRequest
+	64, // 59: quire.v1.ClusterService.RotateKey:input_type -> quire.v1.RotateKeyRequest
+	66, // 60: quire.v1.ClusterService.DrainNode:input_type -> quire.v1.DrainNodeRequest
+	68, // 61: quire.v1.ClusterService.RemoveNode:input_type -> quire.v1.RemoveNodeRequest
+	70, // 62: quire.v1.ClusterService.RecoverCluster:input_type -> quire.v1.RecoverClusterRequest
+	72, // 63: quire.v1.ClusterService.ResumeCluster:input_type -> quire.v1.ResumeClusterRequest
+	75, // 64: quire.v1.ClusterService.BeginHistory:input_type -> quire.v1.BeginHistoryRequest
+	77, // 65: quire.v1.ClusterService.ExportOutcomes:input_type -> quire.v1.ExportOutcomesRequest
+	79, // 66: quire.v1.ClusterService.ImportOutcomes:input_type -> quire.v1.ImportOutcomesRequest
+	54, // 67: quire.v1.ClusterService.ListRepeatedTimes:input_type -> quire.v1.ListRepeatedTimesRequest
+	84, // 68: quire.v1.ClusterService.SetRestoreFence:input_type -> quire.v1.SetRestoreFenceRequest
+	81, // 69: quire.v1.ClusterService.GetRestoreFence:input_type -> quire.v1.GetRestoreFenceRequest
+	6,  // 70: quire.v1.StoreService.Read:output_type -> quire.v1.ReadResponse
+	11, // 71: quire.v1.StoreService.ReadBody:output_type -> quire.v1.ReadBodyResponse
+	13, // 72: quire.v1.StoreService.UploadPart:output_type -> quire.v1.UploadPartResponse
+	15, // 73: quire.v1.StoreService.FinishUpload:output_type -> quire.v1.FinishUploadResponse
+	17, // 74: quire.v1.StoreService.RenewUpload:output_type -> quire.v1.RenewUploadResponse
+	29, // 75: quire.v1.StoreService.Commit:output_type -> quire.v1.CommitResponse
+	32, // 76: quire.v1.StoreService.TakeTurn:output_type -> quire.v1.TakeTurnResponse
+	36, // 77: quire.v1.StoreService.EndTurn:output_type -> quire.v1.EndTurnResponse
+	34, // 78: quire.v1.StoreService.ConfirmSnapshot:output_type -> quire.v1.ConfirmSnapshotResponse
+	38, // 79: quire.v1.StoreService.GetOutcome:output_type -> quire.v1.GetOutcomeResponse
+	40, // 80: quire.v1.StoreService.ResolveOutcome:output_type -> quire.v1.ResolveOutcomeResponse
+	42, // 81: quire.v1.StoreService.PinSnapshot:output_type -> quire.v1.PinSnapshotResponse
+	44, // 82: quire.v1.StoreService.UnpinSnapshot:output_type -> quire.v1.UnpinSnapshotResponse
+	47, // 83: quire.v1.ClusterService.InitCluster:output_type -> quire.v1.InitClusterResponse
+	49, // 84: quire.v1.ClusterService.GetEndpoints:output_type -> quire.v1.GetEndpointsResponse
+	52, // 85: quire.v1.ClusterService.GetClusterStatus:output_type -> quire.v1.GetClusterStatusResponse
+	61, // 86: quire.v1.ClusterService.ConfigureCluster:output_type -> quire.v1.ConfigureClusterResponse
+	63, // 87: quire.v1.ClusterService.FinalizeUpgrade:output_type -> quire.v1.FinalizeUpgradeResponse
+	65, // 88: quire.v1.ClusterService.RotateKey:output_type -> quire.v1.RotateKeyResponse
+	67, // 89: quire.v1.ClusterService.DrainNode:output_type -> quire.v1.DrainNodeResponse
+	69, // 90: quire.v1.ClusterService.RemoveNode:output_type -> quire.v1.RemoveNodeResponse
+	71, // 91: quire.v1.ClusterService.RecoverCluster:output_type -> quire.v1.RecoverClusterResponse
+	73, // 92: quire.v1.ClusterService.ResumeCluster:output_type -> quire.v1.ResumeClusterResponse
+	76, // 93: quire.v1.ClusterService.BeginHistory:output_type -> quire.v1.BeginHistoryResponse
+	78, // 94: quire.v1.ClusterService.ExportOutcomes:output_type -> quire.v1.ExportOutcomesResponse
+	80, // 95: quire.v1.ClusterService.ImportOutcomes:output_type -> quire.v1.ImportOutcomesResponse
+	55, // 96: quire.v1.ClusterService.ListRepeatedTimes:output_type -> quire.v1.ListRepeatedTimesResponse
+	85, // 97: quire.v1.ClusterService.SetRestoreFence:output_type -> quire.v1.SetRestoreFenceResponse
+	82, // 98: quire.v1.ClusterService.GetRestoreFence:output_type -> quire.v1.GetRestoreFenceResponse
+	70, // [70:99] is the sub-list for method output_type
+	41, // [41:70] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_proto_quire_v1_quire_proto_init() }
@@ -6990,14 +7059,14 @@ func file_proto_quire_v1_quire_proto_init() {
 		(*Write_Copy)(nil),
 	}
 	file_proto_quire_v1_quire_proto_msgTypes[45].OneofWrappers = []any{}
-	file_proto_quire_v1_quire_proto_msgTypes[59].OneofWrappers = []any{}
+	file_proto_quire_v1_quire_proto_msgTypes[60].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_quire_v1_quire_proto_rawDesc), len(file_proto_quire_v1_quire_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   88,
+			NumMessages:   89,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

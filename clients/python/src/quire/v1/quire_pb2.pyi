@@ -733,14 +733,24 @@ class ListRepeatedTimesRequest(_message.Message):
     def __init__(self) -> None: ...
 
 class ListRepeatedTimesResponse(_message.Message):
-    __slots__ = ("version", "times", "version_gaps")
+    __slots__ = ("version", "times", "version_gaps", "skipped_times")
     VERSION_FIELD_NUMBER: _ClassVar[int]
     TIMES_FIELD_NUMBER: _ClassVar[int]
     VERSION_GAPS_FIELD_NUMBER: _ClassVar[int]
+    SKIPPED_TIMES_FIELD_NUMBER: _ClassVar[int]
     version: int
     times: _containers.RepeatedCompositeFieldContainer[RepeatedTime]
     version_gaps: _containers.RepeatedCompositeFieldContainer[VersionGap]
-    def __init__(self, version: _Optional[int] = ..., times: _Optional[_Iterable[_Union[RepeatedTime, _Mapping]]] = ..., version_gaps: _Optional[_Iterable[_Union[VersionGap, _Mapping]]] = ...) -> None: ...
+    skipped_times: _containers.RepeatedCompositeFieldContainer[SkippedTime]
+    def __init__(self, version: _Optional[int] = ..., times: _Optional[_Iterable[_Union[RepeatedTime, _Mapping]]] = ..., version_gaps: _Optional[_Iterable[_Union[VersionGap, _Mapping]]] = ..., skipped_times: _Optional[_Iterable[_Union[SkippedTime, _Mapping]]] = ...) -> None: ...
+
+class SkippedTime(_message.Message):
+    __slots__ = ("after_ms", "before_ms")
+    AFTER_MS_FIELD_NUMBER: _ClassVar[int]
+    BEFORE_MS_FIELD_NUMBER: _ClassVar[int]
+    after_ms: int
+    before_ms: int
+    def __init__(self, after_ms: _Optional[int] = ..., before_ms: _Optional[int] = ...) -> None: ...
 
 class RepeatedTime(_message.Message):
     __slots__ = ("first_ms", "last_ms", "last_version")
