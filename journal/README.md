@@ -744,3 +744,4 @@ A prefix gives the class: CI for an unreliable check, L for a loss, W for a wron
 - CI14: [A canceled renewal left a lock object in the bucket](bugs/bug-CI14-canceled-renewal-outlasts-the-release.md)
 - W200: [A cluster that was being restored answered as healthy and empty](bugs/bug-W200-restore-verifies-behind-no-fence.md)
 - W201: [A repeated flag silently used its last value](bugs/bug-W201-repeated-flag.md)
+- W202: [The console blamed the wrong tenant, and kept the last tenant's path](bugs/bug-W202-console-misleads.md)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"maps"
 	"math"
 	"net"
 	"net/http"
@@ -170,6 +171,37 @@ func TestLoadShowsAFolderWithLongWaitsOnlyToItsReaders(t *testing.T) {
 			if !strings.Contains(metrics, `quire_load_turn_wait_seconds{name="`+name+`",scope="folder"}`) || strings.Contains(metrics, "acme") != canRead {
 				t.Errorf("with canRead = %t, the metrics do not name the folder as %s alone", canRead, name)
 			}
+		}
+	})
+}
+
+func TestMoveCountsForBothOfItsFoldersAndOnceForItsNode(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := testcluster.Start(t, testcluster.Options{NodeCount: 1, Seed: 1})
+		client := cluster.Connect()
+		_, err := client.Put(t.Context(), "acme/inbox/a", nil)
+		requireNoError(t, err)
+		time.Sleep(time.Minute)
+		for _, move := range [][2]string{{"acme/inbox/a", "acme/archive/a"}, {"acme/archive/a", "globex/a"}} {
+			_, err := client.Move(t.Context(), move[0], move[1])
+			requireNoError(t, err)
+		}
+		time.Sleep(5 * time.Second)
+		response := getStatistics(t, cluster, 0, "")
+		countCommits := func(load *quirev1.RequestLoad) int {
+			return int(math.Round(float64(load.CommitsPerSecond) * float64(response.LoadWindowMs) / 1000))
+		}
+		counts := map[string]int{"node": countCommits(response.Nodes[0].Load)}
+		for kind, loads := range map[string][]*quirev1.PrefixLoad{"folder ": response.Folders, "tenant ": response.Tenants} {
+			for _, listed := range loads {
+				if count := countCommits(listed.Load); count > 0 {
+					counts[kind+listed.GetPrefix()] = count
+				}
+			}
+		}
+		expected := map[string]int{"node": 2, "tenant acme/": 2, "tenant globex/": 1, "folder acme/inbox/": 1, "folder acme/archive/": 2, "folder globex/": 1}
+		if !maps.Equal(counts, expected) {
+			t.Errorf("the commit counts are %v, expected %v", counts, expected)
 		}
 	})
 }

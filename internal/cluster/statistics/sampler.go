@@ -2,6 +2,7 @@ package statistics
 
 import (
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -35,8 +36,10 @@ type loadSampler struct {
 	// The counts are estimates: the sums of the samples' weights.
 	fastEventCount, slowEventCount atomic.Uint64
 
-	mutex   sync.Mutex
-	folders loadTable[string]
+	mutex sync.Mutex
+	// A request counts once in total, and once for each of its folders and tenants.
+	folders, tenants loadTable[string]
+	total            *statisticspb.Load
 }
 
 // drawWeight returns 0 for an event that is not sampled.
@@ -53,37 +56,46 @@ func (s *loadSampler) drawWeight(duration time.Duration) float32 {
 	return float32(period)
 }
 
-// addSample does not retain key, and ignores an invalid one.
-func (s *loadSampler) addSample(key string, load *statisticspb.Load) {
-	if folder := keyspace.GetFolder(key); keyspace.ValidatePrefix(folder) == nil {
-		s.mutex.Lock()
-		defer s.mutex.Unlock()
-		s.folders.addLoad(strings.Clone(folder), load)
+// addSample does not retain keys, and ignores invalid ones.
+func (s *loadSampler) addSample(load *statisticspb.Load, keys ...string) {
+	var folders, tenants []string
+	for _, key := range keys {
+		if folder := keyspace.GetFolder(key); keyspace.ValidatePrefix(folder) == nil && !slices.Contains(folders, folder) {
+			folder = strings.Clone(folder)
+			folders, tenants = append(folders, folder), append(tenants, folder[:strings.IndexByte(folder, keyspace.Delimiter)+1])
+		}
 	}
+	if len(folders) == 0 {
+		return
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for index, folder := range folders {
+		if s.folders.addLoad(folder, load); slices.Index(tenants, tenants[index]) == index {
+			s.tenants.addLoad(tenants[index], load)
+		}
+	}
+	if s.total == nil {
+		s.total = &statisticspb.Load{}
+	}
+	sumLoads(s.total, load)
 }
 
 // fillReport sets the load fields of report, and resets the sampler.
 func (s *loadSampler) fillReport(report *statisticspb.Report) {
 	s.mutex.Lock()
-	folders := s.folders
-	s.folders = nil
+	folders, tenants, total := s.folders, s.tenants, s.total
+	s.folders, s.tenants, s.total = nil, nil, nil
 	s.fastEventCount.Store(0)
 	s.slowEventCount.Store(0)
 	s.mutex.Unlock()
-	if len(folders) == 0 {
-		return
+	if total != nil {
+		report.TotalLoad, report.TenantLoads, report.FolderLoads = total, tenants.selectTop(maxReportedLoadCount), folders.selectTop(maxReportedLoadCount)
 	}
-	var tenants loadTable[string]
-	report.TotalLoad = &statisticspb.Load{}
-	for folder, load := range folders {
-		tenants.addLoad(folder[:strings.IndexByte(folder, keyspace.Delimiter)+1], load)
-		sumLoads(report.TotalLoad, load)
-	}
-	report.TenantLoads, report.FolderLoads = tenants.selectTop(maxReportedLoadCount), folders.selectTop(maxReportedLoadCount)
 }
 
-// RecordRequest adds a request to the load of the folder and the tenant of key.
-func (r *Recorder) RecordRequest(kind RequestKind, key string, latency time.Duration, hasFailed bool) {
+// RecordRequest adds a request to the load of the folders and the tenants of key and otherKeys.
+func (r *Recorder) RecordRequest(kind RequestKind, key string, latency time.Duration, hasFailed bool, otherKeys ...string) {
 	if hasFailed && kind == KindRead {
 		r.failedReadTotal.Add(1)
 	}
@@ -102,7 +114,7 @@ func (r *Recorder) RecordRequest(kind RequestKind, key string, latency time.Dura
 	if hasFailed {
 		load.FailureCount = weight
 	}
-	r.sampler.addSample(key, load)
+	r.sampler.addSample(load, append([]string{key}, otherKeys...)...)
 }
 
 // RecordTurnWait adds one part of the wait for a turn on name. isFinal marks the last part of that wait.
@@ -115,5 +127,5 @@ func (r *Recorder) RecordTurnWait(name string, duration time.Duration, isFinal b
 	if isFinal {
 		load.TurnCount = weight
 	}
-	r.sampler.addSample(name, load)
+	r.sampler.addSample(load, name)
 }

@@ -147,6 +147,7 @@ export interface Usage {
   prefix?: string;
   bytes?: Uint64;
   object_count?: Uint64;
+  history_bytes?: Uint64;
   quota?: Quota;
 }
 

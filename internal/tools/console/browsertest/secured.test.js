@@ -61,6 +61,20 @@ test("the console of a cluster with a key", testOptions, async (suite) => {
       await page.reload({ waitUntil: "networkidle" });
       return page.getByLabel("Token").isVisible();
     }, "the page asks for a token");
+    assert.equal(new URL(page.url()).hash, "");
+  });
+
+  await suite.test("the next token does not get the route of the last one", async (t) => {
+    const [first, second] = ["acme/", "globex/"].map((prefix) => runAsRoot(["token", "create", "--prefix", prefix, "--read-only", "--separate"]));
+    runAsRoot(["put", "globex/b.txt", "-"], "second");
+    const page = await signIn(t, first.secret);
+    await page.getByRole("link", { name: "a.html" }).click();
+    assert.match(page.url(), /a\.html/);
+    await page.getByRole("button", { name: "Sign out" }).click();
+    await page.getByLabel("Token").fill(second.secret);
+    await page.keyboard.press("Enter");
+    await page.getByRole("link", { name: "b.txt" }).waitFor();
+    assert.doesNotMatch(page.url() + (await page.content()), /acme|a\.html/);
   });
 
   await suite.test("a token without the right read sees conflicts without their names", async (t) => {

@@ -9,11 +9,14 @@ test("the console lists tenants by size, with their quotas", testOptions, async 
   const consoleUrl = getOutput().match(/Console: (\S+)/)?.[1] ?? assert.fail(`no URL in ${getOutput()}`);
   const endpoint = ["--endpoint", new URL(consoleUrl).host];
   workspace.runCommand(["put", "<b>small/a", "-", ...endpoint], "1");
+  workspace.runCommand(["retention", "set", "large/", "1d", ...endpoint]);
+  workspace.runCommand(["put", "large/inbox/a", "-", ...endpoint], "x".repeat(77));
   workspace.runCommand(["put", "large/inbox/a", "-", ...endpoint], "12345");
   workspace.runCommand(["quota", "set", "large", "--bytes", "10", ...endpoint]);
 
   const page = await (await startBrowser(t))(t, `${consoleUrl}#tenants`);
   await page.getByText("50% of 10 B").waitFor();
+  await page.getByRole("row").filter({ hasText: "large/" }).getByText("77 B").waitFor();
   assert.deepEqual(await page.locator("tbody a").allTextContents(), ["large/", "<b>small/"]);
   await page.getByRole("link", { name: "large/" }).click();
   await page.getByRole("link", { name: "large/inbox/" }).waitFor();

@@ -27,8 +27,15 @@ function showRoute() {
   main.replaceChildren((views.get(name) ?? createOverview)(viewController.signal, parameters));
 }
 
+/** The route names the keys of the last token, which the next one must not see. */
+function clearRoute() {
+  history.replaceState(null, "", location.pathname);
+}
+
 function showSignIn() {
   viewController.abort();
+  // A token that is refused at once keeps the route of a link.
+  if (getToken() && !main.querySelector(".sign-in")) clearRoute();
   // The pattern admits what an HTTP header can carry.
   const input = createElement("input", { type: "password", required: true, pattern: "\\s*[!-~]+\\s*", ariaLabel: "Token", placeholder: "Token", autocomplete: "off" });
   const submitToken = async () => {
@@ -54,6 +61,7 @@ function showSignIn() {
 
 signOutButton.addEventListener("click", () => {
   setToken("");
+  clearRoute();
   showRoute();
 });
 addEventListener("hashchange", showRoute);

@@ -16,16 +16,18 @@ function createQuotaCell(used, limit, formatLimit) {
   return createSpan(percent >= 100n ? "badge bad" : percent >= warningPercent ? "badge warning" : "", `${percent}% of ${formatLimit(limit)}`);
 }
 
-/** @param {Usage[]} usages */
-function createUsageTable(usages) {
-  const rows = usages.map(({ prefix = "", bytes, object_count, quota }) => [
+/** @param {Usage[]} usages @param {Map<string, HTMLElement>} [historyCells] gets the cells that loadHistoryBytes must fill */
+function createUsageTable(usages, historyCells) {
+  for (const { prefix = "" } of usages) historyCells?.set(prefix, createSpan("", "…"));
+  const rows = usages.map(({ prefix = "", bytes, object_count, history_bytes, quota }) => [
     createElement("a", { className: "key", href: formatRoute("tenants", { prefix }) }, prefix || "All objects"),
     formatBytes(bytes),
     createQuotaCell(bytes, quota?.max_bytes, formatBytes),
+    historyCells?.get(prefix) ?? formatBytes(history_bytes),
     formatCount(object_count),
     createQuotaCell(object_count, quota?.max_object_count, formatCount),
   ]);
-  return createTable([["Prefix"], ["Size", "number"], ["Size quota", "number"], ["Objects", "number"], ["Object quota", "number"]], rows);
+  return createTable([["Prefix"], ["Size", "number"], ["Size quota", "number"], ["History", "number"], ["Objects", "number"], ["Object quota", "number"]], rows);
 }
 
 /**
@@ -50,12 +52,23 @@ async function loadQuotas(prefix, signal) {
   return { hasOwnQuota, folderQuotas };
 }
 
+/** ListUsage omits the bytes of history, which take a scan. @param {Map<string, HTMLElement>} historyCells @param {AbortSignal} signal */
+async function loadHistoryBytes(historyCells, signal) {
+  for (const [prefix, cell] of historyCells) {
+    if (signal.aborted) return;
+    const response = await callMethod("UsageService/GetUsage", { prefix }, signal).catch((error) => void (cell.title = String(error)));
+    cell.textContent = response ? formatBytes(response.usage.history_bytes) : "unknown";
+  }
+}
+
 /** Shows the largest folders after each page. @param {Element} container @param {string} prefix @param {AbortSignal} signal */
 async function loadUsages(container, prefix, signal) {
   const { hasOwnQuota, folderQuotas: unlistedQuotas } = await loadQuotas(prefix, signal);
   const totalCard = hasOwnQuota ? createCard("Total", "", createUsageTable([(await callMethod("UsageService/GetUsage", { prefix }, signal)).usage])) : "";
   /** @type {Usage[]} */
   let largest = [];
+  /** @type {Map<string, HTMLElement>} */
+  const historyCells = new Map();
   let folderCount = 0;
   let start = "";
   do {
@@ -67,8 +80,10 @@ async function loadUsages(container, prefix, signal) {
     folderCount += folders.length;
     start = next_start;
     const summary = `${folderCount > maxShownCount ? `The largest ${maxShownCount} of ` : ""}${formatQuantity(folderCount, "folder")}${start ? " so far…" : ""}`;
-    container.replaceChildren(totalCard, createCard("Tenants by size", summary, largest.length ? createUsageTable(largest) : createPlaceholder("No folders")));
+    historyCells.clear();
+    container.replaceChildren(totalCard, createCard("Tenants by size", summary, largest.length ? createUsageTable(largest, historyCells) : createPlaceholder("No folders")));
   } while (start);
+  await loadHistoryBytes(historyCells, signal);
 }
 
 /** @param {AbortSignal} signal @param {URLSearchParams} parameters */
