@@ -132,8 +132,8 @@ launch_quire_nodes() {
   [ "$role" = any ] || flags+=(--role "$role")
   [ -z "$zone" ] || flags+=(--zone "$zone")
   if ((${#ports[@]} > 1)); then
-    flags+=(--max-procs $((($(nproc) + ${#ports[@]} - 1) / ${#ports[@]})))
-    flags+=(--memory-mib $(($(awk '/^MemTotal:/ { print $2 }' /proc/meminfo) / 1024 / ${#ports[@]})))
+    [[ ${extra_flags[*]} == *--max-procs* ]] || flags+=(--max-procs $((($(nproc) + ${#ports[@]} - 1) / ${#ports[@]})))
+    [[ ${extra_flags[*]} == *--memory-mib* ]] || flags+=(--memory-mib $(($(awk '/^MemTotal:/ { print $2 }' /proc/meminfo) / 1024 / ${#ports[@]})))
   fi
   for node_port in "${ports[@]}"; do
     start_process "server-$node_port" "$bin_directory/quire" server --data-dir "$data_directory/$node_port" --listen "0.0.0.0:$node_port" \
@@ -146,7 +146,7 @@ initialize_quire() {
   local endpoint flags
   for endpoint in "${endpoints[@]}"; do wait_until is_listening "$endpoint"; done
   read -ra flags <<<"${INIT_FLAGS:-}"
-  ((${#endpoints[@]} <= 9)) || flags=(--fault-tolerance 2 "${flags[@]}")
+  ((${#endpoints[@]} <= 9)) || [[ "${flags[*]} $*" == *fault-tolerance* ]] || flags=(--fault-tolerance 2 "${flags[@]}")
   "$bin_directory/quire" cluster init --endpoint "$(IFS=, && echo "${endpoints[*]}")" --timeout 60s "${flags[@]}" "$@" >/dev/null
 }
 

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"errors"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -21,7 +22,7 @@ func TestDestinationIsFencedWhileTheBackupIsVerified(t *testing.T) {
 				hookCount++
 				requireFenced(f.T, f.other, "acme/", true)
 				status, err := f.other.GetClusterStatus(f.Context())
-				if messages := append(status.Problems, status.Notices...); status.Healthy != (prefix != "") || !strings.Contains(strings.Join(messages, "; "), "restore") {
+				if messages := slices.Concat(status.Problems, status.Notices); status.Healthy != (prefix != "") || !strings.Contains(strings.Join(messages, "; "), "restore") {
 					f.Errorf("during the restore of prefix %q, healthy is %t with the messages %q", prefix, status.Healthy, messages)
 				}
 				return err
@@ -85,8 +86,10 @@ func TestWriteBeforeTheFenceRefusesTheRestoreAndStaysAvailable(t *testing.T) {
 			f.cluster.Network.SetSendDelay(f.cluster.GetAddress(0), time.Millisecond)
 			time.AfterFunc(delay, func() { putErr <- discardResult(f.other.Put(f.Context(), "other", nil)) })
 			err := discardResult(Restore(f.Context(), restorer, f.options))
-			if <-putErr; err == nil {
+			if putErr := <-putErr; err == nil {
 				return
+			} else if putErr != nil {
+				f.Fatalf("Restore returned %v, and the put %v, expected one success", err, putErr)
 			}
 			requireError(f, err, ErrClusterNotEmpty)
 			requireNoError(f, discardResult(f.other.Stat(f.Context(), "other")))

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"fmt"
 	"slices"
 	"strings"
 	"testing"
@@ -82,8 +83,8 @@ func TestEveryFlagAddsUpOrRefusesASecondValue(t *testing.T) {
 			if index < 0 {
 				t.Fatalf("no pair of values parses for --%s of %s", flag.Name, command.CommandPath())
 			}
-			arguments := append(strings.Fields(command.CommandPath())[1:], "--"+flag.Name+"="+valuePairs[index][0], "--"+flag.Name+"="+valuePairs[index][1], "extra", "extra", "extra")
-			result := runCommand(t, arguments...)
+			commandLine := fmt.Sprintf("%s --%s=%s --%[2]s=%[4]s extra extra extra", command.CommandPath(), flag.Name, valuePairs[index][0], valuePairs[index][1])
+			result := runCommand(t, strings.Fields(commandLine)[1:]...)
 			result.requireExitCode(exitUsage)
 			requireContains(t, result.stdout+result.stderr, "--"+flag.Name+" is repeated")
 		})
