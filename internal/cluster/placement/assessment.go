@@ -138,7 +138,7 @@ func (p *planner) countAssignments() map[topology.NodeID]*Assignment {
 		// A replica keeps a range until a successor has its journal too. One that is down or stalled releases nothing.
 		hasJournal := len(m.HeldRanges) > 0
 		if *assignment == (Assignment{}) && (!m.IsUp || m.Report.IsDiskStalled) {
-			hasJournal = slices.ContainsFunc(p.shards, func(set *replicaSet) bool { return set.hasOnlyJournal(m) })
+			hasJournal = p.hasAnyOnlyJournal(m)
 		}
 		assignment.IsEmpty = *assignment == Assignment{} && !m.IsVoter && !hasJournal && !m.hasUncountedData()
 		assignments[m.Id] = assignment
@@ -173,6 +173,8 @@ func (p *planner) assessNodes(a *Assessment) {
 				"start it, wait a few minutes for a check of that data, or run `quire cluster remove --accept-data-loss %d` if its disk is gone", name, silence, handoffCounts[m], m.Id))
 		case m.IsUndialable:
 			problems = append(problems, name+" sends heartbeats, but the leader's calls do not reach it, so it counts as down; check its port and the network, or stop it")
+		case !m.IsUp && len(problems) >= maxListedNodes:
+			problems = append(problems, name) // It is only counted.
 		case !m.IsUp:
 			problems = append(problems, fmt.Sprintf("%s has not reported for %v; %s", name, silence, p.describeRepair(m, a.Assignments[m.Id])))
 		case m.Report.IsDiskStalled:
@@ -231,8 +233,7 @@ func (p *planner) describeRepair(m *member, assignment *Assignment) string {
 	case m.isFailed:
 		return "its roles and data move to other nodes; start it, or remove it after the repair"
 	}
-	repairDelay := time.Duration(getSettings(p.Map).RepairDelayMs) * time.Millisecond
-	return fmt.Sprintf("start it, or repair starts in %v", repairDelay-m.Silence.Round(time.Second))
+	return fmt.Sprintf("start it, or repair starts in %v", p.repairDelay-m.Silence.Round(time.Second))
 }
 
 // hasRepairTarget reports whether another node can take some data of m, or its vote if it has no data.

@@ -16,16 +16,32 @@ const (
 )
 
 // balanceSets improves the spread of the sets of pl, and then evens out the loads of its nodes. It
-// leaves half of each node's moves to repair.
+// leaves half of each node's moves to repair. During a mass failure it moves only misplaced sets.
 func (p *planner) balanceSets(pl *pool, sets []*replicaSet) {
-	setsByMember := make([][]*replicaSet, len(pl.loads))
-	for _, set := range sets {
-		if set.pool != pl || set.isReserved || set.isMoving() || !isEvery(set.members, set.isServedBy) || p.improveSpread(set) || set.isLarge() {
+	setsByMember, searchCount := make([][]*replicaSet, len(pl.loads)), 0
+	for _, set := range p.rotateSets(sets) {
+		if set.pool != pl || set.isReserved || set.isMoving() || !isEvery(set.members, set.isServedBy) {
+			continue
+		}
+		// A pool of combinations needs all that are well spread, and not only the best ones.
+		if isWellSpread := pl.isWellSpread(set.members); !isWellSpread || pl.combinationCounts == nil && set.sumConflicts(set.members) > set.getMinConflicts() {
+			// A set that waits for a better spread takes no other move first.
+			if searchCount == maxTargetSearchCount || isWellSpread && (p.isMassFailure() || pl.totalTargetCount >= getSpreadMoveLimit(len(pl.candidates))) {
+				continue
+			}
+			if searchCount++; p.improveSpread(set) {
+				continue
+			}
+		}
+		if set.isLarge() {
 			continue
 		}
 		for _, m := range set.members {
 			setsByMember[m.index] = append(setsByMember[m.index], set)
 		}
+	}
+	if p.isMassFailure() {
+		return
 	}
 	nodes, totalLoad := filterItems(pl.candidates, (*member).isUp), 0.0
 	for _, m := range nodes {
@@ -51,22 +67,14 @@ func (pl *pool) selectTargets(nodes []*member) (targets []*member) {
 }
 
 func (pl *pool) canTakeOptionalMove(m *member) bool {
-	return m.IsUp && m.acceptsData() && pl.targetCounts[m.index] < pl.maxMoveCount/2 &&
+	return m.IsUp && !m.IsCatchingUp && m.acceptsData() && pl.targetCounts[m.index] < pl.maxMoveCount/2 &&
 		(pl.incomingBytes == nil || pl.incomingBytes[m.index] < pl.maxIncomingBytes)
 }
 
-// improveSpread starts a move that takes a member of set out of a shared failure domain.
-func (p *planner) improveSpread(set *replicaSet) (isStarted bool) {
-	totalConflicts := 0
-	for index, m := range set.members {
-		totalConflicts += set.countConflicts(m, set.members[:index])
-	}
-	// A pool of combinations needs all that are well spread, and not only the best ones.
-	if (totalConflicts <= set.pool.minConflicts || set.pool.combinationCounts != nil) && set.pool.isWellSpread(set.members) {
-		return false
-	}
+// improveSpread starts a move that takes a member of set out of a shared failure domain. isPending says that it has, or that the target is busy.
+func (p *planner) improveSpread(set *replicaSet) (isPending bool) {
 	source, target := set.findSpreadMove()
-	return target != nil && set.pool.canTakeOptionalMove(target) && p.startMove(set, []*member{target}, []*member{source})
+	return target != nil && (!set.pool.canTakeOptionalMove(target) || p.startMove(set, []*member{target}, []*member{source}))
 }
 
 // findSpreadMove returns a member of set and a node that shares fewer failure domains with the others, or nil twice.

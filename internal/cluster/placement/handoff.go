@@ -148,11 +148,21 @@ func (set *replicaSet) dropsOnlyCompleteCopy(final, leaving []*member) bool {
 
 // getJournalRanges returns the part of ranges whose journal m holds and is not still copying.
 func (m *member) getJournalRanges(ranges keyspace.RangeSet) keyspace.RangeSet {
-	return ranges.Intersect(m.HeldRanges).Subtract(topology.DecodeRangeSet(m.Report.GetJournalGapRanges()))
+	return ranges.Intersect(m.HeldRanges).Subtract(m.getJournalGaps())
+}
+
+func (m *member) getJournalGaps() keyspace.RangeSet {
+	if m.journalGaps == nil && len(m.Report.GetJournalGapRanges()) > 0 {
+		m.journalGaps = topology.DecodeRangeSet(m.Report.JournalGapRanges)
+	}
+	return m.journalGaps
 }
 
 // hasOnlyJournal reports whether m has not failed, and may have journal entries of the shard of set that every other replica is still copying.
 func (set *replicaSet) hasOnlyJournal(m *member) bool {
+	if m.isFailed {
+		return false
+	}
 	unique := m.getJournalRanges(set.ranges)
 	// A new leader has no report of a node that is down.
 	if m.Report == nil && m.IsDraining {
@@ -163,5 +173,16 @@ func (set *replicaSet) hasOnlyJournal(m *member) bool {
 			unique = unique.Subtract(other.getJournalRanges(set.ranges))
 		}
 	}
-	return !m.isFailed && len(unique) > 0
+	return len(unique) > 0
+}
+
+// hasAnyOnlyJournal reports whether hasOnlyJournal holds for some shard.
+func (p *planner) hasAnyOnlyJournal(m *member) bool {
+	switch {
+	case m.isFailed:
+		return false
+	case m.Report == nil && m.IsDraining:
+		return slices.ContainsFunc(p.shards, func(set *replicaSet) bool { return set.hasOnlyJournal(m) })
+	}
+	return slices.ContainsFunc(p.stripes.SplitByShard(m.HeldRanges), func(part topology.ShardPart) bool { return p.newShardSet(part.Shard).hasOnlyJournal(m) })
 }

@@ -37,6 +37,8 @@ type NodeHealth struct {
 	HasBuilderExited bool
 	// IsCatchingUp means that the member has returned from an absence, and still lacks commits.
 	IsCatchingUp bool
+	// IsGaining means that it is catching up, and that its lag has recently been the lowest since its return.
+	IsGaining bool
 	// isStalled is set instead of IsUp during a removal. Such a member still counts toward the majority of nodes.
 	isStalled bool
 }

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 )
 
@@ -66,6 +67,8 @@ type indexPlanner struct {
 	maxCount, splitCount uint64
 	// addedCount is the recent growth of totalCount.
 	totalCount, addedCount uint64
+	// mostLoaded and leastLoaded are among builders. resizePartitions maintains them.
+	mostLoaded, leastLoaded *member
 }
 
 func (p *planner) planIndexPartitions() {
@@ -143,7 +146,7 @@ func (p *indexPlanner) getMeanCount() float64 {
 
 // canRebalance reports whether partition may be split or moved for balance now.
 func (p *indexPlanner) canRebalance(partition *partitionState) bool {
-	if p.hasCatchingUpBuilder {
+	if p.hasCatchingUpBuilder || p.isMassFailure() {
 		// It would read journals and bodies from the nodes that already do its work and serve its catch-up.
 		return false
 	}
@@ -169,7 +172,7 @@ func (p *indexPlanner) shouldSplit(partition *partitionState) bool {
 	ratio := getLoadRatio(partition.builder)
 	// Only the most loaded node splits for an underloaded one, since one split may be enough.
 	return p.canRebalance(partition) && (ratio > maxIndexLoadRatio ||
-		ratio >= getLoadRatio(slices.MaxFunc(p.builders, p.compareLoads)) && getLoadRatio(slices.MinFunc(p.builders, p.compareLoads)) < minIndexLoadRatio)
+		ratio >= getLoadRatio(p.mostLoaded) && getLoadRatio(p.leastLoaded) < minIndexLoadRatio)
 }
 
 func (p *indexPlanner) compareLoads(a, b *member) int {
@@ -232,6 +235,10 @@ func (p *indexPlanner) handOverPartition(partition *partitionState, builder *mem
 func (p *indexPlanner) resizePartitions() {
 	var resized []*partitionState
 	surplusCount := len(p.partitions) - p.storageCount
+	findExtremes := func() {
+		p.mostLoaded, p.leastLoaded = slices.MaxFunc(p.builders, p.compareLoads), slices.MinFunc(p.builders, p.compareLoads)
+	}
+	findExtremes()
 	for _, partition := range p.partitions {
 		keyRange, last := partition.Range, len(resized)-1
 		switch {
@@ -243,6 +250,7 @@ func (p *indexPlanner) resizePartitions() {
 			}
 			p.offloadPartition(smaller, slices.MinFunc(p.builders, p.compareLoads))
 			resized = append(resized, lower, upper)
+			findExtremes()
 		case last >= 0 && surplusCount > 0 && p.shouldMerge(resized[last], partition):
 			lower, larger := resized[last], partition
 			if lower.objectCount > larger.objectCount {
@@ -253,6 +261,7 @@ func (p *indexPlanner) resizePartitions() {
 			resized[last] = p.derivePartition(larger, lower.Range.Start, keyRange.End, lower.objectCount+partition.objectCount)
 			resized[last].Predecessors = []*topologypb.IndexPartition{describePredecessor(lower), describePredecessor(partition)}
 			surplusCount--
+			findExtremes()
 		default:
 			resized = append(resized, partition)
 		}
@@ -311,15 +320,23 @@ func (p *indexPlanner) offloadPartition(partition *partitionState, target *membe
 	}
 }
 
+func (s *partitionState) isInHandover() bool {
+	return len(s.Predecessors) == 1 && topology.DecodeRange(s.Predecessors[0].Range) == topology.DecodeRange(s.Range)
+}
+
 // balancePartitions gives each node that has caught up at most one more partition.
 func (p *indexPlanner) balancePartitions() {
-	isBuilding := make([]bool, len(p.objectCounts))
+	isBuilding, freeCount := make([]bool, len(p.objectCounts)), getSpreadMoveLimit(len(p.builders))
 	for _, partition := range p.partitions {
+		freeCount -= convertBool(partition.isInHandover())
 		isBuilding[partition.builder.index] = isBuilding[partition.builder.index] || !partition.isCurrent
 	}
 	targets := filterItems(p.builders, func(m *member) bool { return !isBuilding[m.index] })
 	slices.SortStableFunc(targets, p.compareLoads)
 	for _, target := range targets[:min(len(targets), maxTargetCount)] {
+		if freeCount <= 0 {
+			return
+		}
 		var best *partitionState
 		bestGain := 0.0
 		for _, partition := range p.partitions {
@@ -330,6 +347,7 @@ func (p *indexPlanner) balancePartitions() {
 		}
 		if best != nil {
 			p.handOverPartition(best, target)
+			freeCount--
 		}
 	}
 }
@@ -341,7 +359,7 @@ func (p *indexPlanner) assignStandbys() {
 		standby := p.getMember(partition.Standby)
 		isMisplaced := partition.isCurrent && standby.host == partition.builder.host &&
 			slices.ContainsFunc(p.builders, func(m *member) bool { return m.host != partition.builder.host })
-		if standby != partition.builder && !isMisplaced && (p.shardPool.hasCandidate(standby) || standby.IsUp && !partition.isCurrent) {
+		if standby != partition.builder && !isMisplaced && (p.shardPool.hasCandidate(standby) || standby.IsUp && !partition.isCurrent || p.isReplacementDeferred(standby, partition.Id)) {
 			p.standbyCounts[standby.index]++
 		} else {
 			orphans = append(orphans, partition)

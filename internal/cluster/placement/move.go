@@ -40,13 +40,17 @@ func (p *planner) limitRule(set *replicaSet, final []*member, copyCount int, has
 }
 
 func (pl *pool) hasBusySource(members []*member) bool {
-	return slices.ContainsFunc(members, func(m *member) bool { return m.IsUp && pl.sourceCounts[m.index] >= pl.maxSourceCount })
+	return pl.hasSourceAtLimit(members, pl.maxSourceCount)
+}
+
+func (pl *pool) hasSourceAtLimit(members []*member, maxSourceCount int) bool {
+	return slices.ContainsFunc(members, func(m *member) bool { return m.IsUp && pl.sourceCounts[m.index] >= maxSourceCount })
 }
 
 // startMove starts a move of a set that has none, unless it has to wait.
 func (p *planner) startMove(set *replicaSet, joining, leaving []*member) (isStarted bool) {
 	if set.getMargin(set.members) < 0 || !p.canFinishMove(set, joining, leaving, (*member).isUp) ||
-		len(joining) > 0 && set.pool.hasBusySource(set.members) || set.acceptsChunks() && !p.reserveWritableGroup() {
+		len(joining) > 0 && set.pool.hasBusySource(set.members) || !p.canFenceBundleGroup(set) || set.acceptsChunks() && !p.reserveWritableGroup() {
 		return false
 	}
 	p.accountSet(set, -1)
@@ -76,6 +80,10 @@ func (p *planner) finishMoves() {
 }
 
 func (p *planner) finishMove(set *replicaSet) {
+	if p.isMoveNeedless(set) {
+		set.endMove(set.members, getWriteRule(set.group))
+		return
+	}
 	if rule, isComplete := p.checkCopies(set); isComplete {
 		if set.group != nil {
 			set.addPendingHandoffs()

@@ -1,12 +1,12 @@
 package placement
 
 import (
-	"bytes"
 	"cmp"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/storage/disk"
@@ -48,6 +48,8 @@ type member struct {
 	isStarting bool
 	// isFull means that the node has only reserved disk space, and receives no data except through chooseFullTarget.
 	isFull bool
+	// journalGaps belongs to getJournalGaps.
+	journalGaps keyspace.RangeSet
 }
 
 // isResponsive reports whether the member is up, or has been silent for less than abortDelay.
@@ -85,6 +87,9 @@ type planner struct {
 	storageCount int
 	// isShortOfSpace means that a running storage node has less than twice its reserve.
 	isShortOfSpace bool
+	repairDelay    time.Duration
+	// affectedHolderCount counts the members of sets that are down or catching up.
+	affectedHolderCount int
 
 	// stripes answers for the stripes of next, and for nothing else.
 	stripes *topology.Map
@@ -92,8 +97,8 @@ type planner struct {
 	// stripePool has the transient shards. It shares the loads of shardPool, and has its own limits on moves.
 	shardPool, stripePool, chunkPool, sealedPool, bundlePool *pool
 	shards, groups                                           []*replicaSet
-	// writableCount counts the groups that accept chunks now, and movingGroupCount those in a move.
-	writableCount, movingGroupCount int
+	// writableCount counts the groups that accept chunks now, and movingGroupCount those in a move, including movingBundleGroupCount.
+	writableCount, movingGroupCount, movingBundleGroupCount int
 }
 
 // PlanNextMap returns the map that follows input.Map, or input.Map itself if nothing should change.
@@ -101,7 +106,7 @@ func PlanNextMap(input Input) *topologypb.ClusterMap {
 	if !input.Health.HasMajority() {
 		return input.Map
 	}
-	next := input.Map.CloneVT()
+	next := topology.CloneMap(input.Map)
 	inferHosts(next, input.Health)
 	p := newPlanner(input, next)
 	p.next.Epoch++
@@ -121,6 +126,7 @@ func PlanNextMap(input Input) *topologypb.ClusterMap {
 	p.mergeArrivedShards(sizes)
 	p.splitShards(sizes)
 	p.collectSets(sizes)
+	p.countAffectedHolders()
 	p.addWritableGroups()
 	p.repairSets()
 	p.dissolveSurplusShards(sizes)
@@ -144,9 +150,7 @@ func PlanNextMap(input Input) *topologypb.ClusterMap {
 	p.updateHostTolerance()
 
 	p.next.Epoch--
-	// Marshaling fails only for a buffer of the wrong size, which MarshalVT allocates itself.
-	currentBytes, _ := input.Map.MarshalVT()
-	if nextBytes, _ := p.next.MarshalVT(); bytes.Equal(currentBytes, nextBytes) {
+	if topology.AreMapsEqual(input.Map, p.next) {
 		return input.Map
 	}
 	p.next.Epoch++
@@ -161,14 +165,14 @@ func newPlanner(input Input, next *topologypb.ClusterMap) *planner {
 		indexes[name] = cmp.Or(indexes[name], len(indexes)+1)
 		return indexes[name]
 	}
-	repairDelay := time.Duration(getSettings(next).RepairDelayMs) * time.Millisecond
+	p.repairDelay = time.Duration(getSettings(next).RepairDelayMs) * time.Millisecond
 	for index, node := range next.Nodes {
 		health := input.Health[node.Id]
 		usage := vfs.DiskUsage{AvailBytes: health.Report.GetDiskFreeBytes(), TotalBytes: health.Report.GetDiskTotalBytes()}
 		m := &member{
 			Node: node, NodeHealth: health, index: index, host: internName(hostIndexes, node.Host), zone: internName(p.zoneIndexes, node.Zone),
-			isFailed:   !health.IsUp && health.Silence >= repairDelay,
-			isStarting: health.Report == nil && health.Silence < min(startupTimeout, repairDelay),
+			isFailed:   !health.IsUp && health.Silence >= p.repairDelay,
+			isStarting: health.Report == nil && health.Silence < min(startupTimeout, p.repairDelay),
 			isFull:     disk.GetSpaceLevel(usage) != disk.SpaceAvailable,
 		}
 		p.members, p.membersByID[node.Id] = append(p.members, m), m

@@ -32,6 +32,8 @@ type pool struct {
 	copyCount int
 	// minConflicts is the cost of the best spread that the candidates allow.
 	minConflicts int
+	// minSpareConflicts caches getMinConflicts by the avoided zone.
+	minSpareConflicts map[int]int
 	// minWriteQuorum and requiredHostCount are those of the planner.
 	minWriteQuorum, requiredHostCount int
 	// A well spread set is on memberHostCount hosts and in memberZoneCount zones, and any baseQuorum of its members
@@ -89,22 +91,39 @@ func (p *planner) newPool(hasRole func(*member) bool, copyCount, maxMoveCount in
 	pl := &pool{
 		candidates: filterItems(p.members, func(m *member) bool { return hasRole(m) && !m.isFailed }), isCandidate: make([]bool, size),
 		copyCount: copyCount, maxMoveCount: maxMoveCount, maxSourceCount: sourceMoveFactor * maxMoveCount, minWriteQuorum: p.getMinWriteQuorum(),
-		loads: make([]float64, size), targetCounts: make([]int, size), sourceCounts: make([]int, size),
+		loads: make([]float64, size), targetCounts: make([]int, size), sourceCounts: make([]int, size), minSpareConflicts: map[int]int{},
 	}
 	for _, m := range pl.candidates {
 		pl.isCandidate[m.index] = true
 	}
 	var spread []*member
-	for len(spread) < min(pl.copyCount, len(pl.candidates)) {
-		best := slices.MinFunc(subtractItems(pl.candidates, spread...), func(a, b *member) int { return countConflicts(a, spread) - countConflicts(b, spread) })
-		pl.minConflicts += countConflicts(best, spread)
-		spread = append(spread, best)
-	}
+	spread, pl.minConflicts = pl.findBestSpread(countConflicts)
 	pl.requiredHostCount, pl.baseQuorum = p.requiredHostCount, GetWriteQuorum(p.targetTolerance, pl.copyCount)
 	pl.memberHostCount, pl.memberZoneCount = min(p.targetHostCount, countHosts(spread)), min(2, len(countByDomain(spread, getZone)))
 	pl.spreadHostCount = min(p.targetHostCount, countByDomain(spread, getHost).countSpanned(pl.baseQuorum))
 	pl.spreadZoneCount = min(2, countByDomain(spread, getZone).countSpanned(pl.baseQuorum))
 	return pl
+}
+
+// findBestSpread returns candidates for one set that have the lowest total of getCost, and that total.
+func (pl *pool) findBestSpread(getCost func(m *member, members []*member) int) (spread []*member, totalCost int) {
+	for len(spread) < min(pl.copyCount, len(pl.candidates)) {
+		best := slices.MinFunc(subtractItems(pl.candidates, spread...), func(a, b *member) int { return getCost(a, spread) - getCost(b, spread) })
+		spread, totalCost = append(spread, best), totalCost+getCost(best, spread)
+	}
+	return spread, totalCost
+}
+
+// getMinConflicts returns the cost of the best spread of set.
+func (set *replicaSet) getMinConflicts() int {
+	pl := set.pool
+	if set.avoidedZone == 0 {
+		return pl.minConflicts
+	}
+	if _, isKnown := pl.minSpareConflicts[set.avoidedZone]; !isKnown {
+		_, pl.minSpareConflicts[set.avoidedZone] = pl.findBestSpread(set.countConflicts)
+	}
+	return pl.minSpareConflicts[set.avoidedZone]
 }
 
 // isWellSpread reports whether a set on members survives the loss of as many failure domains as the best one of pl.
@@ -161,6 +180,11 @@ func (r targetRank) isBetterThan(other targetRank) bool {
 // chooseTarget returns the best node for one more copy of set beside the nodes in kept, or nil.
 // isBusy says that the caller should wait for it instead of starting a move.
 func (set *replicaSet) chooseTarget(kept []*member) (best *member, isBusy bool) {
+	return set.choosePacedTarget(kept, false)
+}
+
+// choosePacedTarget is chooseTarget. With isPaced, a node is busy at a part of its limit, and while it catches up.
+func (set *replicaSet) choosePacedTarget(kept []*member, isPaced bool) (best *member, isBusy bool) {
 	pl, keptCombination := set.pool, getCombination(kept)
 	var bestRank targetRank
 	needsNewHost := countHosts(kept)+pl.copyCount-len(kept) <= pl.requiredHostCount
@@ -173,6 +197,7 @@ func (set *replicaSet) chooseTarget(kept []*member) (best *member, isBusy bool) 
 			isDuplicate: pl.combinationCounts != nil && pl.combinationCounts[keptCombination+hashNodeID(m.Id, 0)] > 0,
 			isBusy:      !m.IsUp || len(set.members) > 0 && pl.targetCounts[m.index] >= pl.maxMoveCount,
 		}
+		rank.isBusy = rank.isBusy || isPaced && (m.IsCatchingUp || pl.targetCounts[m.index] >= pl.maxMoveCount/pacedMoveDivisor)
 		if best == nil || rank.isBetterThan(bestRank) {
 			best, bestRank = m, rank
 		}

@@ -11,19 +11,28 @@ import (
 // the least redundancy first.
 func (p *planner) repairSets() {
 	type repair struct {
-		set    *replicaSet
-		margin int
+		set     *replicaSet
+		margin  int
+		isPaced bool
 	}
 	var repairs []repair
-	for _, set := range slices.Concat(p.shards, p.groups) {
-		if !set.isMoving() && p.needsRepair(set) {
-			set.isReserved = true
-			repairs = append(repairs, repair{set, set.getMargin(set.members)})
+	for _, set := range p.rotateSets(filterItems(slices.Concat(p.shards, p.groups), func(set *replicaSet) bool { return !set.isMoving() && p.needsRepair(set) })) {
+		set.isReserved = true
+		margin, isPaced := set.getMargin(set.members), p.isPaced(set)
+		if margin >= 0 && (!isPaced || !slices.ContainsFunc(set.members, func(m *member) bool { return p.isReplacementDeferred(m, set.id) })) {
+			repairs = append(repairs, repair{set, margin, isPaced})
 		}
 	}
-	slices.SortStableFunc(repairs, func(a, b repair) int { return a.margin - b.margin })
+	slices.SortStableFunc(repairs, func(a, b repair) int { return cmp.Or(convertBool(a.isPaced)-convertBool(b.isPaced), a.margin-b.margin) })
+	type kind struct {
+		pool    *pool
+		isPaced bool
+	}
+	searchCounts := map[kind]int{}
 	for _, repair := range repairs {
-		p.repairSet(repair.set)
+		if key := (kind{repair.set.pool, repair.isPaced}); searchCounts[key] < maxTargetSearchCount {
+			searchCounts[key] += convertBool(p.repairSet(repair.set, repair.isPaced))
+		}
 	}
 }
 
@@ -36,12 +45,12 @@ func (p *planner) hasWrongQuorum(set *replicaSet) bool {
 }
 
 // isFit reports whether m should stay in set. A replica that lags far behind another one should not,
-// because it keeps the voters and the blob holders from reclaiming space.
+// because it keeps the voters and the blob holders from reclaiming space, unless it has returned and is closing that gap.
 func (p *planner) isFit(set *replicaSet, m *member) bool {
 	getLag := func(m *member) uint64 {
 		return topology.CountCommits(p.Map, m.Report.GetDurableVersion(), p.Watermarks.Version)
 	}
-	if set.shard != nil && getLag(m) > 2*maxLagVersions && set.isServedBy(m) &&
+	if set.shard != nil && getLag(m) > 2*maxLagVersions && !m.IsGaining && set.isServedBy(m) &&
 		slices.ContainsFunc(set.members, func(other *member) bool { return set.isServedBy(other) && getLag(other) < maxLagVersions }) {
 		return false
 	}
@@ -55,7 +64,8 @@ func (p *planner) isFit(set *replicaSet, m *member) bool {
 	return set.pool.hasCandidate(m) && !set.isBlockedByFullMember(m)
 }
 
-func (p *planner) repairSet(set *replicaSet) {
+// repairSet reports whether it has looked for a target.
+func (p *planner) repairSet(set *replicaSet, isPaced bool) (hasSearched bool) {
 	pl := set.pool
 	kept := filterItems(set.members, func(m *member) bool { return p.isFit(set, m) })
 	for _, m := range slices.Backward(kept) {
@@ -68,14 +78,15 @@ func (p *planner) repairSet(set *replicaSet) {
 	for len(kept) > pl.copyCount {
 		kept = subtractItems(kept, set.findWorstMember(kept))
 	}
-	if len(kept) < pl.copyCount && (pl.hasBusySource(set.members) || pl.isSaturated()) {
-		return
+	hasSearched = len(kept) < pl.copyCount
+	if hasSearched && (pl.hasBusySource(set.members) || pl.isSaturated() || isPaced && pl.hasSourceAtLimit(set.members, pl.maxSourceCount/pacedMoveDivisor)) {
+		return false
 	}
 	var joining []*member
 	for len(kept) < pl.copyCount {
-		target, isBusy := set.chooseTarget(kept)
+		target, isBusy := set.choosePacedTarget(kept, isPaced)
 		if isBusy {
-			return
+			return true
 		}
 		if target == nil && len(joining) == 0 && set.blocksCollection() {
 			target = set.chooseFullTarget(kept)
@@ -93,6 +104,7 @@ func (p *planner) repairSet(set *replicaSet) {
 	if leaving := subtractItems(set.members, kept...); len(joining) > 0 || len(leaving) > 0 || p.hasWrongQuorum(set) {
 		p.startMove(set, joining, leaving)
 	}
+	return hasSearched
 }
 
 // findWorstMember returns the one of members that set needs least.

@@ -105,6 +105,7 @@ func (p *planner) accountSet(set *replicaSet, sign int) {
 	}
 	p.writableCount += sign * convertBool(set.acceptsChunks())
 	p.movingGroupCount += sign * convertBool(set.group != nil && set.isMoving())
+	p.movingBundleGroupCount += sign * convertBool(set.group.GetIsForBundles() && set.isMoving())
 }
 
 func (set *replicaSet) isMoving() bool {
@@ -136,6 +137,14 @@ func (set *replicaSet) canStoreChunks() bool {
 func (set *replicaSet) countConflicts(m *member, members []*member) int {
 	return countConflicts(m, members) + set.avoidedZoneCost*convertBool(m.zone == set.avoidedZone) +
 		missingWitnessCost*convertBool(set.pool.excludesWitness(m, members))
+}
+
+// sumConflicts returns the cost of the spread of set on members.
+func (set *replicaSet) sumConflicts(members []*member) (cost int) {
+	for index, m := range members {
+		cost += set.countConflicts(m, members[:index])
+	}
+	return cost
 }
 
 // isServedBy reports whether m is up and, for a shard, has its data. The held ranges alone do not prove

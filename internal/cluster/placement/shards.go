@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/palisade-docs/quire/internal/base/stripe"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 )
 
@@ -67,13 +68,19 @@ func (p *planner) deriveShard(sizes shardSizes, parent *topologypb.Shard, byteCo
 // mergeArrivedShards gives the stripes of each transient shard whose move has ended to a permanent shard with the same
 // replicas. That is its destination, unless that has changed or the move was undone. Without one, the shard becomes permanent.
 func (p *planner) mergeArrivedShards(sizes shardSizes) {
-	permanent := filterItems(p.next.Shards, func(shard *topologypb.Shard) bool { return isPermanent(shard) && shard.MoveEpoch == 0 })
+	// permanent is keyed by the first replica.
+	permanent := map[topology.NodeID][]*topologypb.Shard{}
+	for _, shard := range p.next.Shards {
+		if isPermanent(shard) && shard.MoveEpoch == 0 {
+			permanent[shard.Replicas[0]] = append(permanent[shard.Replicas[0]], shard)
+		}
+	}
 	successorIDs := map[uint64]uint64{}
 	for _, shard := range p.next.Shards {
 		if isPermanent(shard) || shard.MoveEpoch != 0 {
 			continue
 		}
-		for _, other := range permanent {
+		for _, other := range permanent[shard.Replicas[0]] {
 			if slices.Equal(other.Replicas, shard.Replicas) && (successorIDs[shard.Id] == 0 || other.Id == shard.DestinationId) {
 				successorIDs[shard.Id] = other.Id
 			}
@@ -127,13 +134,13 @@ func (p *planner) reassignStripes(getSuccessorID func(shardID uint64) uint64) {
 // many after it has shrunk, or from a release before 0.5.0.
 func (p *planner) dissolveSurplusShards(sizes shardSizes) {
 	surplusCount := countIf(p.next.Shards, isPermanent) - p.getShardCount(maxShardsPerNode)
-	if surplusCount <= 0 {
+	if surplusCount <= 0 || p.isMassFailure() {
 		return
 	}
 	settled := filterItems(p.shards, (*replicaSet).isSettled)
 	slices.SortStableFunc(settled, func(a, b *replicaSet) int { return cmp.Compare(sizes.byteCounts[a.id], sizes.byteCounts[b.id]) })
 	surplusCount = min(surplusCount, len(settled)/2)
-	for _, set := range settled[:surplusCount] {
+	for _, set := range p.rotateSets(settled[:surplusCount])[:min(surplusCount, maxTargetSearchCount)] {
 		countJoining := func(other *replicaSet) int {
 			return countIf(other.members, func(m *member) bool { return !slices.Contains(set.members, m) })
 		}

@@ -208,6 +208,9 @@ func (p *stripePlanner) distributePieces(source *replicaSet, pieces []*topologyp
 
 // relocateStripe returns the shard for the next stripe, which is in source. It is undersized if it has one piece.
 func (p *stripePlanner) relocateStripe(source *replicaSet, pieces []*topologypb.StripePiece) (shardID uint64) {
+	if p.isMassFailure() {
+		return source.id
+	}
 	if len(pieces) == 1 {
 		return p.sendStripe(source, p.settledByID[p.finalSets[p.table[len(p.table)-1].ShardID].id], pieces[0].ByteCount)
 	}

@@ -2,10 +2,11 @@ package placement
 
 import (
 	"fmt"
+	"maps"
+	"math"
 	"slices"
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
-	"github.com/palisade-docs/quire/internal/cluster/topology"
 )
 
 // isDependable reports whether m is up, can sync, and holds what it reports.
@@ -50,28 +51,53 @@ func (p *planner) countToleratedFailures() int {
 // countJournalHosts returns the lowest positive number of hosts that have the whole journal of a key that
 // another replica is still copying, or maxCount if that is lower.
 func (p *planner) countJournalHosts(maxCount int) int {
-	var copiedRanges keyspace.RangeSet
-	members := filterItems(p.members, (*member).isDependable)
-	for _, m := range members {
-		copiedRanges = copiedRanges.Union(topology.DecodeRangeSet(m.Report.JournalGapRanges))
-	}
-	if len(copiedRanges) == 0 || maxCount <= 1 {
+	if maxCount <= 1 {
 		return maxCount
 	}
+	members := filterItems(p.members, (*member).isDependable)
+	copiedRanges := p.findScarceJournalRanges(members, maxCount)
+	if len(copiedRanges) == 0 {
+		return maxCount
+	}
+	// A former replica keeps a journal until it is copied, so every member counts.
 	rangesByHost := map[int]keyspace.RangeSet{}
 	for _, m := range members {
-		rangesByHost[getHost(m)] = rangesByHost[getHost(m)].Union(m.getJournalRanges(copiedRanges))
+		rangesByHost[m.host] = rangesByHost[m.host].Union(keyspace.RangeSet(filterItems(m.HeldRanges, copiedRanges.Overlaps)).Intersect(copiedRanges).Subtract(m.getJournalGaps()))
 	}
-	var counter keyspace.CoverageCounter
-	for _, ranges := range rangesByHost {
-		counter.AddRanges(ranges, maxCount)
-	}
-	for hostCount := 1; hostCount < maxCount; hostCount++ {
-		if len(counter.GetRanges(hostCount).Subtract(counter.GetRanges(hostCount+1))) > 0 {
-			return hostCount
+	return min(maxCount, findLowestCoverage(slices.Concat(slices.Collect(maps.Values(rangesByHost))...)))
+}
+
+// findScarceJournalRanges returns the journal gaps of members, without those that replicas on hostCount hosts can fill.
+func (p *planner) findScarceJournalRanges(members []*member, hostCount int) keyspace.RangeSet {
+	var ranges []keyspace.Range
+	for _, m := range members {
+		for _, part := range p.stripes.SplitByShard(m.getJournalGaps()) {
+			sources := filterItems(p.getMembers(part.Shard.Replicas), func(source *member) bool {
+				return source.isDependable() && source.holdsShard(part.Shard.Id, p.stripes.GetShardRanges(part.Shard.Id)) &&
+					!slices.ContainsFunc(part.Ranges, source.getJournalGaps().Overlaps)
+			})
+			if countHosts(sources) < hostCount {
+				ranges = append(ranges, part.Ranges...)
+			}
 		}
 	}
-	return maxCount
+	return keyspace.NewRangeSet(ranges...)
+}
+
+// findLowestCoverage returns the lowest positive number of ranges that contain one key, or math.MaxInt without ranges.
+func findLowestCoverage(ranges []keyspace.Range) int {
+	countChanges := make(map[string]int, len(ranges))
+	for _, keyRange := range ranges {
+		countChanges[keyRange.Start]++
+		countChanges[keyRange.End]--
+	}
+	lowestCount, count := math.MaxInt, 0
+	for _, bound := range slices.Sorted(maps.Keys(countChanges)) {
+		if count += countChanges[bound]; count > 0 {
+			lowestCount = min(lowestCount, count)
+		}
+	}
+	return lowestCount
 }
 
 // assessTolerance sets the fault tolerances of a, and explains them where they are below the expected ones.

@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
-	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 )
@@ -46,7 +45,8 @@ func ValidateChange(input Input, next *topologypb.ClusterMap, overrides Override
 			return err
 		}
 	}
-	if err := validateCopies(topology.NewMap(input.Map), topology.NewMap(next), lostIDs); err != nil || overrides.AcceptsLowerTolerance {
+	current := input.indexed.IndexSuccessor(input.Map)
+	if err := validateCopies(current, current.IndexSuccessor(next), lostIDs); err != nil || overrides.AcceptsLowerTolerance {
 		return err
 	}
 	return cmp.Or(validateTolerance(input.Map, next), validateSeeds(input, next), validateFormerVoterSeeds(input, next), validateUnusedSeeds(input, next))
@@ -202,15 +202,17 @@ func validateCopies(current, next *topology.Map, lostIDs []topology.NodeID) erro
 	if len(next.GetStripes()) == 0 && len(next.Shards) > 0 {
 		return errcode.New(errcode.InvalidArgument, "the stripes do not cover the key space")
 	}
-	for shard, keyRange := range next.SplitRange(keyspace.FullRange) {
+	for shard, ranges := range next.ListShardRanges() {
 		if shard == nil {
-			return errcode.New(errcode.InvalidArgument, "stripe %v has no shard", keyRange)
+			return errcode.New(errcode.InvalidArgument, "stripe %v has no shard", ranges[0])
 		}
 		if countRetired(next, shard.Replicas) < len(shard.Replicas) {
 			continue
 		}
-		if previous, _ := current.FindShard(keyRange.Start); countRetired(current, previous.Replicas) < len(previous.Replicas) {
-			return errcode.New(errcode.InvalidArgument, "data would be lost, because the replicas %v of shard %d are retired", shard.Replicas, shard.Id)
+		for _, part := range current.SplitByShard(ranges) {
+			if countRetired(current, part.Shard.Replicas) < len(part.Shard.Replicas) {
+				return errcode.New(errcode.InvalidArgument, "data would be lost, because the replicas %v of shard %d are retired", shard.Replicas, shard.Id)
+			}
 		}
 	}
 	hasRetiredQuorum := func(clusterMap *topology.Map, group *topologypb.BlobGroup) bool {

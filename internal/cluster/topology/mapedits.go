@@ -6,20 +6,56 @@ import (
 	"fmt"
 	"slices"
 
+	"google.golang.org/protobuf/reflect/protoreflect"
+
 	"github.com/palisade-docs/quire/internal/base/stripe"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 )
 
-// listElement is a node, a shard, a stripe segment, a blob group or an index partition.
-type listElement interface {
+type encodable interface {
 	comparable
-	GetId() uint64
 	MarshalVT() ([]byte, error)
 }
 
-// DiffMaps returns next without the list elements that base has too, and the edits that restore them.
+// listElement is a node, a shard, a stripe segment, a blob group or an index partition.
+type listElement interface {
+	encodable
+	GetId() uint64
+}
+
+// copyFields returns a map that shares the lists and messages of source.
+func copyFields(source *topologypb.ClusterMap) *topologypb.ClusterMap {
+	copied := &topologypb.ClusterMap{}
+	source.ProtoReflect().Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
+		copied.ProtoReflect().Set(field, value)
+		return true
+	})
+	copied.ProtoReflect().SetUnknown(source.ProtoReflect().GetUnknown())
+	return copied
+}
+
+// CloneMap is CloneVT, except that the copy shares the stripe segments. They are most of a large map, and are never modified.
+func CloneMap(source *topologypb.ClusterMap) *topologypb.ClusterMap {
+	copied := copyFields(source)
+	copied.StripeSegments = nil
+	copied = copied.CloneVT()
+	copied.StripeSegments = slices.Clone(source.StripeSegments)
+	return copied
+}
+
+// AreMapsEqual is proto.Equal. It does not read the stripe segments that the maps share.
+func AreMapsEqual(first, second *topologypb.ClusterMap) bool {
+	if !slices.EqualFunc(first.StripeSegments, second.StripeSegments, areEqual) {
+		return false
+	}
+	first, second = copyFields(first), copyFields(second)
+	first.StripeSegments, second.StripeSegments = nil, nil
+	return areEqual(first, second)
+}
+
+// DiffMaps returns next without the list elements that base has too, and the edits that restore them. The result shares the rest with next.
 func DiffMaps(base, next *topologypb.ClusterMap) (*topologypb.ClusterMap, *topologypb.MapEdits) {
-	difference, edits := next.CloneVT(), &topologypb.MapEdits{}
+	difference, edits := copyFields(next), &topologypb.MapEdits{}
 	difference.Nodes, edits.Nodes = diffLists(base.Nodes, next.Nodes)
 	difference.Shards, edits.Shards = diffLists(base.Shards, next.Shards)
 	difference.BlobGroups, edits.BlobGroups = diffLists(base.BlobGroups, next.BlobGroups)
@@ -92,7 +128,7 @@ func diffLists[Element listElement](base, next []Element) (added []Element, edit
 	return added, append(edits, addedCount, firstIndex, copiedCount)
 }
 
-func areEqual[Element listElement](first, second Element) bool {
+func areEqual[Message encodable](first, second Message) bool {
 	if first == second {
 		return true
 	}

@@ -122,6 +122,17 @@ func (m *Map) SplitRange(keyRange keyspace.Range) iter.Seq2[*topologypb.Shard, k
 // GetShardRanges returns the stripes of the shard with the given id.
 func (m *Map) GetShardRanges(id uint64) keyspace.RangeSet { return m.stripes.getRanges()[id] }
 
+// ListShardRanges yields the stripes of each shard, in no order. The shard is nil if the map lacks it.
+func (m *Map) ListShardRanges() iter.Seq2[*topologypb.Shard, keyspace.RangeSet] {
+	return func(yield func(*topologypb.Shard, keyspace.RangeSet) bool) {
+		for id, ranges := range m.stripes.getRanges() {
+			if !yield(m.shardsByID[id], ranges) {
+				return
+			}
+		}
+	}
+}
+
 // GetAssignedRanges returns the stripes of the shards in which the node is a replica or is joining.
 func (m *Map) GetAssignedRanges(id NodeID) keyspace.RangeSet {
 	if cached := m.lastAssignment.Load(); cached != nil && cached.nodeID == id {
