@@ -90,7 +90,7 @@ func (c *Controller) removeNode(ctx context.Context, request *quirev1.RemoveNode
 		return nil, err
 	}
 	overrides := placement.Overrides{AcceptsLowerTolerance: request.Force, AcceptsDataLoss: request.AcceptDataLoss}
-	unreadyIDs, outdatedIDs := c.probeMembers(ctx, input)
+	unreadyIDs, outdatedIDs := c.probeMembers(ctx, input, nil)
 	isRetired := false
 	clusterMap, err := c.forceMapChange(ctx, overrides, func(input placement.Input) (*topologypb.ClusterMap, error) {
 		for id, health := range input.Health {

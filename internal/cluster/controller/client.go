@@ -32,6 +32,7 @@ type Client struct {
 	// fence is set by ServeRecoveries.
 	fence      *membership.Fence
 	resumption resumption
+	status     sharedCall[*quirev1.GetClusterStatusResponse]
 }
 
 // NewClient returns a Client that finds the leader through leader.
@@ -53,9 +54,12 @@ func (c *Client) AdmitNode(ctx context.Context, node *topologypb.Node) (*topolog
 	return response.GetMap(), response.GetPosition(), err
 }
 
-// GetClusterStatus returns the leader's view of the cluster.
-func (c *Client) GetClusterStatus(ctx context.Context, request *quirev1.GetClusterStatusRequest) (*quirev1.GetClusterStatusResponse, error) {
-	response, err := callLeader(ctx, c, false, getStatusMethod.Call, request)
+// GetClusterStatus returns the leader's view of the cluster. Concurrent callers share the response, and must not modify it.
+func (c *Client) GetClusterStatus(ctx context.Context, _ *quirev1.GetClusterStatusRequest) (*quirev1.GetClusterStatusResponse, error) {
+	spacing := getStatusSpacing(len(c.env.View.GetState().Map.Nodes), 2)
+	response, err := c.status.getResult(ctx, spacing, func(ctx context.Context) (*quirev1.GetClusterStatusResponse, error) {
+		return callLeader(ctx, c, false, getStatusMethod.Call, &quirev1.GetClusterStatusRequest{})
+	})
 	if addresses := c.fence.ListFencedAddresses(); len(addresses) > 0 && errcode.Has(err, errcode.Unavailable) {
 		refusal := *errcode.From(err)
 		refusal.Message += "; " + placement.DescribeOtherHistory(addresses)

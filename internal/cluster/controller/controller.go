@@ -2,6 +2,7 @@ package controller
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
@@ -18,6 +19,7 @@ import (
 	"github.com/palisade-docs/quire/internal/ordering/consensus"
 	"github.com/palisade-docs/quire/internal/ordering/feed"
 	"github.com/palisade-docs/quire/internal/ordering/sequencer"
+	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
 const (
@@ -29,6 +31,8 @@ const (
 	settleDelay = 3 * time.Second
 	// maxMapBytesPerSecond spaces the planner's changes, since every node stores and indexes each whole map.
 	maxMapBytesPerSecond = 2 << 20
+	// During a mass failure that spacing is massFailureSpacingFactor times as long, unless a further member has departed.
+	massFailureSpacingFactor = 4
 )
 
 // Config holds the parts of the voter on which a Controller runs.
@@ -63,12 +67,18 @@ type Controller struct {
 	tasks  *lifetime.Group
 	// mapSlot serializes this leader's map changes, which would otherwise invalidate each other.
 	mapSlot chan struct{}
-	// nextPlanTime is the earliest time of the next call of the planner. It belongs to the passes.
-	nextPlanTime time.Time
-	lag          lagMonitor
-	coverage     placement.CoverageCache
-	// departures belongs to waitForNextPass.
-	departures departureCounts
+	// nextPlanTime is the earliest time of the next call of the planner, and nextRoutinePlanTime that without
+	// hasUnplannedDeparture. These and departures belong to the passes.
+	nextPlanTime, nextRoutinePlanTime time.Time
+	hasUnplannedDeparture             bool
+	departures                        departureCounts
+
+	lag         lagMonitor
+	coverage    placement.CoverageCache
+	criticalIDs atomic.Pointer[criticalMembers]
+	status      sharedCall[*quirev1.GetClusterStatusResponse]
+	// The status has its own budget, so that it never waits for the planner.
+	planBudget, statusBudget *cpuBudget
 }
 
 // Start registers the controller's calls and starts its passes.
@@ -76,7 +86,7 @@ func Start(config Config) *Controller {
 	if config.PlanNextMap == nil {
 		config.PlanNextMap = placement.PlanNextMap
 	}
-	c := &Controller{config: config, tasks: lifetime.NewGroup(), mapSlot: make(chan struct{}, 1)}
+	c := &Controller{config: config, tasks: lifetime.NewGroup(), mapSlot: make(chan struct{}, 1), planBudget: newCPUBudget(), statusBudget: newCPUBudget()}
 	admitMethod.Handle(config.Server, c.admitNode)
 	getStatusMethod.Handle(config.Server, c.getStatus)
 	configureMethod.Handle(config.Server, c.configureCluster)
@@ -98,6 +108,7 @@ func Start(config Config) *Controller {
 	c.tasks.Start(c.serveMarkRequests)
 	c.tasks.Start(c.runHandovers)
 	c.tasks.StartPeriodic(heartbeat.ProbeInterval, config.Heartbeats.ProbeMembers)
+	c.tasks.StartPeriodic(heartbeat.OwnDelayInterval, config.Heartbeats.MeasureOwnDelay)
 	c.tasks.Start(c.runPasses)
 	c.tasks.StartPeriodic(confirmationInterval, func(ctx context.Context) {
 		c.removeSettledMembers(ctx)
@@ -134,28 +145,43 @@ func (c *Controller) runPass(ctx context.Context) error {
 		c.config.Log.SetDesiredVoters(nil)
 		return nil
 	}
+	// A wait within changeMap would age its input, and delay the operator's commands.
+	if !lifetime.Sleep(ctx, time.Until(c.planBudget.readyTime)) {
+		return ctx.Err()
+	}
 	var floorCommand *certifierpb.Command
-	_, err := c.changeMap(ctx, func(input placement.Input) (*topologypb.ClusterMap, error) {
+	_, err := c.changeMap(ctx, func(input placement.Input) (next *topologypb.ClusterMap, err error) {
 		c.lag.logChanges(c.config.Logger, input)
-		next := input.Map
 		input.TokenKeys = c.config.Machine.GetTokens().ListKeys()
-		if !time.Now().Before(c.nextPlanTime) {
-			if next = c.config.PlanNextMap(input); next != input.Map {
-				c.nextPlanTime = time.Now().Add(time.Duration(next.SizeVT()) * time.Second / maxMapBytesPerSecond)
+		err = c.planBudget.runComputation(ctx, func() {
+			next = updateKeySuspension(input, c.planNextMap(input), c.config.Machine.GetTokens())
+			// The floor must suit the replicas of the map that is in force when it applies.
+			input.Map = next
+			if floor := placement.ComputeFeedFloor(input); floor != input.Watermarks.FeedFloor {
+				floorCommand = &certifierpb.Command{Kind: &certifierpb.Command_SetFeedFloor{SetFeedFloor: &certifierpb.SetFeedFloor{Version: floor}}}
 			}
-		}
-		next = updateKeySuspension(input, next, c.config.Machine.GetTokens())
-		// The floor must suit the replicas of the map that is in force when it applies.
-		input.Map = next
-		if floor := placement.ComputeFeedFloor(input); floor != input.Watermarks.FeedFloor {
-			floorCommand = &certifierpb.Command{Kind: &certifierpb.Command_SetFeedFloor{SetFeedFloor: &certifierpb.SetFeedFloor{Version: floor}}}
-		}
-		return next, nil
+		})
+		return next, err
 	})
 	if err != nil || floorCommand == nil {
 		return err
 	}
 	return c.config.Sequencer.ApplyCommand(ctx, floorCommand)
+}
+
+// planNextMap returns input.Map while the previous change is too recent.
+func (c *Controller) planNextMap(input placement.Input) *topologypb.ClusterMap {
+	if now := time.Now(); now.Before(c.nextPlanTime) || now.Before(c.nextRoutinePlanTime) && !c.hasUnplannedDeparture {
+		return input.Map
+	}
+	next := c.config.PlanNextMap(input)
+	if c.hasUnplannedDeparture = false; next != input.Map {
+		spacing := time.Duration(next.SizeVT()) * time.Second / maxMapBytesPerSecond
+		if c.nextPlanTime = time.Now().Add(spacing); input.Health.HasMassFailure() {
+			c.nextRoutinePlanTime = time.Now().Add(massFailureSpacingFactor * spacing)
+		}
+	}
+	return next
 }
 
 // readInput returns the state after every entry that was committed before the call. A new leader may
@@ -169,12 +195,13 @@ func (c *Controller) readInput(ctx context.Context) (placement.Input, error) {
 		Map: c.config.Machine.GetMap(), Watermarks: c.config.Machine.GetWatermarks(), Health: placement.Health{},
 		RaftVoters: status.Voters, RaftLearners: status.Learners, LeaderID: c.config.NodeID, LeaderSeeds: c.config.ResolveSeeds(),
 	}
+	critical := c.getCriticalMembers(input.Map)
 	for id, observation := range c.config.Heartbeats.ObserveMembers(input.Map) {
 		input.Health[id] = placement.NodeHealth{
 			IsUp: observation.IsUp(), Silence: observation.Silence, Report: observation.Report, ArrivalVersion: observation.ArrivalVersion,
 			HeldRanges: observation.HeldRanges, SlowEvidence: observation.SlowEvidence, IsUndialable: observation.IsUndialable,
-			HasExited: c.hasRequiredMemberExited(input.Map, id, observation), Uptime: observation.Uptime,
-			HasBuilderExited: c.hasBuilderExited(input.Map, id, observation), IsCatchingUp: observation.IsCatchingUp,
+			HasExited: c.hasExited(critical.requiredIDs, input.Map, id, observation), Uptime: observation.Uptime, IsUndecided: observation.IsUndecided(),
+			HasBuilderExited: c.hasExited(critical.builderIDs, input.Map, id, observation), IsCatchingUp: observation.IsCatchingUp, IsGaining: observation.IsGaining,
 		}
 	}
 	return c.coverage.AnnotateInput(input), nil

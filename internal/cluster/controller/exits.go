@@ -2,7 +2,6 @@ package controller
 
 import (
 	"context"
-	"slices"
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/lifetime"
@@ -12,8 +11,8 @@ import (
 )
 
 const (
-	// exitCheckSilence is the silence of a required member or an index builder from which the leader checks its port.
-	exitCheckSilence = 250 * time.Millisecond
+	// exitCheckDelay is the lateness of a heartbeat of a required member or an index builder from which the leader checks its port.
+	exitCheckDelay = 50 * time.Millisecond
 	// stoppingPassInterval replaces passInterval while a member waits for the steps of its handover.
 	stoppingPassInterval = 200 * time.Millisecond
 )
@@ -27,6 +26,7 @@ func (c *Controller) waitForNextPass(ctx context.Context) bool {
 		previous, current := c.departures, c.countDepartures()
 		c.departures = current
 		hasNewDeparture := current.stoppingCount > previous.stoppingCount || current.exitedCount > previous.exitedCount || current.downCount > previous.downCount
+		c.hasUnplannedDeparture = c.hasUnplannedDeparture || hasNewDeparture || current.stoppingCount > 0
 		if hasNewDeparture || elapsed >= passInterval || current.stoppingCount > 0 && elapsed >= stoppingPassInterval {
 			return true
 		}
@@ -39,12 +39,13 @@ func (c *Controller) countDepartures() (counts departureCounts) {
 		return counts
 	}
 	clusterMap := c.config.Machine.GetMap()
+	critical := c.getCriticalMembers(clusterMap)
 	for id, observation := range c.config.Heartbeats.ObserveMembers(clusterMap) {
 		switch {
-		case observation.Report == nil:
+		case observation.Report == nil || observation.IsUndecided():
 		case !observation.IsUp():
 			counts.downCount++
-		case c.hasRequiredMemberExited(clusterMap, id, observation) || c.hasBuilderExited(clusterMap, id, observation):
+		case c.hasExited(critical.requiredIDs, clusterMap, id, observation) || c.hasExited(critical.builderIDs, clusterMap, id, observation):
 			counts.exitedCount++
 		case observation.Report.IsStopping:
 			counts.stoppingCount++
@@ -53,17 +54,29 @@ func (c *Controller) countDepartures() (counts departureCounts) {
 	return counts
 }
 
-// hasRequiredMemberExited returns NodeHealth.HasExited. Silence alone must not count: a group without that member
-// may lie in one zone, and a short pause would then put writes there.
-func (c *Controller) hasRequiredMemberExited(clusterMap *topologypb.ClusterMap, id topology.NodeID, observation heartbeat.Observation) bool {
-	return observation.IsUp() && observation.Silence >= exitCheckSilence &&
-		slices.ContainsFunc(clusterMap.BlobGroups, func(group *topologypb.BlobGroup) bool { return group.RequiredMember == id }) &&
-		c.config.Peers.GetPeer(id).CheckPortClosed()
+// criticalMembers has the required members of the blob groups of clusterMap, and the builders of its index partitions.
+type criticalMembers struct {
+	clusterMap              *topologypb.ClusterMap
+	requiredIDs, builderIDs map[topology.NodeID]bool
 }
 
-// hasBuilderExited returns NodeHealth.HasBuilderExited.
-func (c *Controller) hasBuilderExited(clusterMap *topologypb.ClusterMap, id topology.NodeID, observation heartbeat.Observation) bool {
-	return observation.IsUp() && observation.Silence >= exitCheckSilence &&
-		slices.ContainsFunc(clusterMap.IndexPartitions, func(partition *topologypb.IndexPartition) bool { return partition.Builder == id }) &&
-		c.config.Peers.GetPeer(id).CheckPortClosed()
+func (c *Controller) getCriticalMembers(clusterMap *topologypb.ClusterMap) *criticalMembers {
+	if cached := c.criticalIDs.Load(); cached != nil && cached.clusterMap == clusterMap {
+		return cached
+	}
+	critical := &criticalMembers{clusterMap, map[topology.NodeID]bool{}, map[topology.NodeID]bool{}}
+	for _, group := range clusterMap.BlobGroups {
+		critical.requiredIDs[group.RequiredMember] = true
+	}
+	for _, partition := range clusterMap.IndexPartitions {
+		critical.builderIDs[partition.Builder] = true
+	}
+	c.criticalIDs.Store(critical)
+	return critical
+}
+
+// hasExited reports whether id is among ids, still counts as up, and has a closed port. Silence alone must not count: a group
+// without its required member may lie in one zone, and a short pause would then put writes there.
+func (c *Controller) hasExited(ids map[topology.NodeID]bool, clusterMap *topologypb.ClusterMap, id topology.NodeID, observation heartbeat.Observation) bool {
+	return observation.IsUp() && observation.Silence >= heartbeat.GetInterval(len(clusterMap.Nodes))+exitCheckDelay && ids[id] && c.config.Peers.GetPeer(id).CheckPortClosed()
 }

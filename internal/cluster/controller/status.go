@@ -4,14 +4,34 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
+	"github.com/palisade-docs/quire/internal/cluster/heartbeat"
 	"github.com/palisade-docs/quire/internal/cluster/placement"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
+// A status waits for the spacing of its entry node, for that of the leader, and for the probes. Their sum is below 1 s.
+const (
+	statusSpacingPerMember = time.Millisecond
+	maxStatusSpacing       = 200 * time.Millisecond
+	statusProbeTimeout     = 600 * time.Millisecond
+)
+
+// getStatusSpacing returns the spacing on the leader, divided by divisor.
+func getStatusSpacing(memberCount int, divisor time.Duration) runSpacing {
+	return runSpacing{afterEnd: min(time.Duration(memberCount)*statusSpacingPerMember, maxStatusSpacing) / divisor, beforeEnd: maxStatusSpacing / divisor}
+}
+
 func (c *Controller) getStatus(ctx context.Context, _ *quirev1.GetClusterStatusRequest) (*quirev1.GetClusterStatusResponse, error) {
+	return c.status.getResult(ctx, getStatusSpacing(len(c.config.Machine.GetMap().Nodes), 1), c.computeStatus)
+}
+
+func (c *Controller) computeStatus(ctx context.Context) (*quirev1.GetClusterStatusResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, passTimeout)
+	defer cancel()
 	input, err := c.readInput(ctx)
 	if gap := c.config.GapGate.findMissingGap(); err == nil && gap != nil && gap.Id != initialGapID {
 		// The status must not show a version that a forced recovery is about to skip.
@@ -22,8 +42,11 @@ func (c *Controller) getStatus(ctx context.Context, _ *quirev1.GetClusterStatusR
 	if err != nil {
 		return nil, err
 	}
-	clusterMap, assessment := input.Map, c.assessRedundancy(ctx, input)
-	shards, groups := assessment.Shards, assessment.Groups
+	assessment, err := c.assessRedundancy(ctx, input)
+	if err != nil {
+		return nil, err
+	}
+	clusterMap, shards, groups := input.Map, assessment.Shards, assessment.Groups
 	response := &quirev1.GetClusterStatusResponse{
 		ClusterId:            clusterMap.ClusterId,
 		Version:              input.Watermarks.Version,
@@ -72,18 +95,33 @@ func (c *Controller) getStatus(ctx context.Context, _ *quirev1.GetClusterStatusR
 }
 
 // assessRedundancy confirms with the nodes whatever their heartbeats promise. It changes input.Health.
-func (c *Controller) assessRedundancy(ctx context.Context, input placement.Input) placement.Assessment {
-	assessment, laggingIDs := placement.AssessRedundancy(input), c.lag.listLaggingVoters(input)
+func (c *Controller) assessRedundancy(ctx context.Context, input placement.Input) (assessment placement.Assessment, err error) {
+	// A member whose heartbeat is late only by this node's delay is not reported as down. It must answer a call instead.
+	isConfirmed, maxAge := map[topology.NodeID]bool{}, heartbeat.GetMaxEvidenceAge(len(input.Health))
+	for id, health := range input.Health {
+		isConfirmed[id] = health.IsUp && health.Silence < maxAge && health.Report.Incarnation != 0
+		health.IsUp = health.IsUp || health.IsUndecided
+		input.Health[id] = health
+	}
+	assess := func() { assessment = placement.AssessRedundancy(input) }
+	if err := c.statusBudget.runComputation(ctx, assess); err != nil {
+		return assessment, err
+	}
+	laggingIDs := c.lag.listLaggingVoters(input)
 	var unreadyIDs, outdatedIDs []topology.NodeID
 	if len(assessment.Problems) == 0 || assessment.ToleratedFailures > 0 {
-		unreadyIDs, outdatedIDs = c.probeMembers(ctx, input)
+		probeContext, cancel := context.WithTimeout(ctx, statusProbeTimeout)
+		defer cancel()
+		unreadyIDs, outdatedIDs = c.probeMembers(probeContext, input, isConfirmed)
 	}
 	if behindIDs := slices.Concat(unreadyIDs, laggingIDs); len(behindIDs)+len(outdatedIDs) > 0 {
 		for id, health := range input.Health {
 			health.IsOutdated, health.IsVoterBehind = slices.Contains(outdatedIDs, id), slices.Contains(behindIDs, id)
 			input.Health[id] = health
 		}
-		assessment = placement.AssessRedundancy(input)
+		if err := c.statusBudget.runComputation(ctx, assess); err != nil {
+			return assessment, err
+		}
 	}
 	assessment.AddUnreadyVoters(unreadyIDs)
 	assessment.AddDormantVoters(input, c.config.Log.GetRecoveryReport().DormantVoters)
@@ -91,16 +129,17 @@ func (c *Controller) assessRedundancy(ctx context.Context, input placement.Input
 		return assessment.Assignments[id].IsEmpty || slices.Contains(unreadyIDs, id)
 	}))
 	assessment.AddLaggingVoters(input, laggingIDs, maxVoterLag)
-	return assessment
+	return assessment, nil
 }
 
 // probeMembers asks the nodes directly, since a heartbeat may come from a process that has since ended. It
-// returns the voters that cannot vote now, and the nodes that are up and whose reports may be outdated.
-func (c *Controller) probeMembers(ctx context.Context, input placement.Input) (unreadyIDs, outdatedIDs []topology.NodeID) {
+// returns the voters that cannot vote now, and the nodes that are up and whose reports may be outdated. It accepts
+// the reports in isConfirmed, which may be nil.
+func (c *Controller) probeMembers(ctx context.Context, input placement.Input, isConfirmed map[topology.NodeID]bool) (unreadyIDs, outdatedIDs []topology.NodeID) {
 	var reports []*topologypb.NodeReport
 	var voterIDs []topology.NodeID
 	for id, health := range input.Health {
-		if health.IsUp {
+		if health.IsUp && !isConfirmed[id] {
 			reports = append(reports, health.Report)
 		}
 		if health.IsUp && slices.Contains(input.RaftVoters, id) {

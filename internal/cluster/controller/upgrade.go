@@ -107,7 +107,7 @@ func (c *Controller) finalizeUpgrade(ctx context.Context, _ *quirev1.FinalizeUpg
 			return next, err
 		}
 		// A report may come from a process that an earlier release has since replaced.
-		if _, outdatedIDs := c.probeMembers(ctx, input); len(outdatedIDs) > 0 {
+		if _, outdatedIDs := c.probeMembers(ctx, input, nil); len(outdatedIDs) > 0 {
 			return nil, errcode.New(errcode.Unavailable, "nodes %v have stopped or restarted since their last heartbeat", outdatedIDs)
 		}
 		return next, nil

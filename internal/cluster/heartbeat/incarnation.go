@@ -10,7 +10,6 @@ import (
 	"github.com/palisade-docs/quire/internal/cluster/heartbeat/heartbeatpb"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
-	"github.com/palisade-docs/quire/internal/rpc/pacing"
 	"github.com/palisade-docs/quire/internal/rpc/transport"
 )
 
@@ -27,14 +26,11 @@ var getIncarnationMethod = transport.NewMethod[heartbeatpb.GetIncarnationRequest
 // ListOutdatedReports returns the senders of those reports that may overstate what a node holds, in ascending
 // order: the node made the report under an old map, has restarted since, or does not answer.
 func (t *Tracker) ListOutdatedReports(ctx context.Context, reports []*topologypb.NodeReport) (ids []topology.NodeID) {
-	round, index := t.incarnationRounds.AddItem(reports, 0)
-	if index == 0 {
-		t.incarnationRounds.RunRound(context.WithoutCancel(ctx), round, pacing.Spacing{}, t.fetchIncarnations)
+	var senderIDs []topology.NodeID
+	for _, report := range reports {
+		senderIDs = append(senderIDs, report.NodeId)
 	}
-	var incarnations map[topology.NodeID]uint64
-	if round.WaitUntilDone(ctx) {
-		incarnations, _ = round.GetResult()
-	}
+	incarnations := t.callMembers(ctx, senderIDs, incarnationTimeout)
 	for _, report := range reports {
 		if report.Incarnation == 0 || incarnations[report.NodeId] != report.Incarnation {
 			ids = append(ids, report.NodeId)
@@ -44,13 +40,13 @@ func (t *Tracker) ListOutdatedReports(ctx context.Context, reports []*topologypb
 	return ids
 }
 
-func (t *Tracker) fetchIncarnations(ctx context.Context, reports [][]*topologypb.NodeReport) (map[topology.NodeID]uint64, error) {
-	var ids []topology.NodeID
-	for _, report := range slices.Concat(reports...) {
-		ids = append(ids, report.NodeId)
+// GetMaxEvidenceAge returns the age up to which a heartbeat replaces a call in a status. It is 0 unless the calls to all members
+// would take long, and would load the leader.
+func GetMaxEvidenceAge(memberCount int) time.Duration {
+	if memberCount <= 2*callGroupSize {
+		return 0
 	}
-	slices.Sort(ids)
-	return t.callMembers(ctx, slices.Compact(ids), incarnationTimeout), nil
+	return GetInterval(memberCount) * 5 / 4
 }
 
 // callMembers returns the incarnation of each of ids that answers within timeout.

@@ -27,6 +27,9 @@ type failureSpan struct {
 // ProbeMembers makes a leader call each member that sends heartbeats, since those do not prove that its port is open.
 func (t *Tracker) ProbeMembers(ctx context.Context) {
 	startTime := time.Now()
+	t.mutex.Lock()
+	startDelay := t.ownDelay.getTotal(startTime)
+	t.mutex.Unlock()
 	var ids []topology.NodeID
 	for _, member := range t.env.View.GetState().Map.Nodes {
 		if member.Id != t.env.NodeID && t.log.IsLeader() && t.hasReportedSince(member.Id, startTime.Add(-silenceLimit)) {
@@ -36,10 +39,13 @@ func (t *Tracker) ProbeMembers(ctx context.Context) {
 	answers, failures := t.callMembers(ctx, ids, callTimeout), map[topology.NodeID]failureSpan{}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	// A timeout that this voter has mostly spent in its own delay proves nothing.
+	isConclusive := t.ownDelay.getTotal(time.Now())-startDelay < callTimeout/2
 	for _, id := range ids {
 		if _, hasAnswered := answers[id]; !hasAnswered {
-			previous := t.probeFailures[id]
-			failures[id] = failureSpan{startTime: cmp.Or(previous.startTime, startTime), count: previous.count + 1}
+			if failures[id] = t.probeFailures[id]; isConclusive {
+				failures[id] = failureSpan{startTime: cmp.Or(failures[id].startTime, startTime), count: failures[id].count + 1}
+			}
 		}
 	}
 	t.probeFailures = failures

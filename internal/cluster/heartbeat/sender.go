@@ -69,14 +69,14 @@ func StartSender(env environment.Environment, fillReport func(*topologypb.NodeRe
 		routingFetchSlot: make(chan struct{}, 1), confirmedRanges: map[topology.NodeID]reportedRanges{},
 		mapFetchSlot: make(chan struct{}, 1), mapSaveSlot: make(chan struct{}, 1), busyVoters: map[topology.NodeID]bool{}, leaderHeardAt: time.Now(),
 	}
-	s.maps = serveMaps(env.Server, getMapMethod, func() *topologypb.ClusterMap { return env.View.GetState().Map.ClusterMap }, env.View.Observed.GetPosition)
+	s.maps = serveMaps(env.Server, getMapMethod, func() *topologypb.ClusterMap { return env.View.GetState().Map.ClusterMap }, env.View.Observed.GetPosition, nil)
 	getIncarnationMethod.HandleInline(env.Server, func(context.Context, *heartbeatpb.GetIncarnationRequest) (*heartbeatpb.GetIncarnationResponse, error) {
 		return &heartbeatpb.GetIncarnationResponse{Incarnation: s.incarnation.Load(), IsStopping: s.isStopping.Load()}, nil
 	})
 	s.tasks.Start(func(ctx context.Context) {
 		for {
 			memberCount := s.sendRound()
-			if !lifetime.SleepUntilTick(ctx, getInterval(memberCount)) {
+			if !lifetime.SleepUntilTick(ctx, GetInterval(memberCount)) {
 				return
 			}
 		}
@@ -95,7 +95,8 @@ func StartSender(env environment.Environment, fillReport func(*topologypb.NodeRe
 	return s
 }
 
-func getInterval(memberCount int) time.Duration {
+// GetInterval returns the time between two heartbeats of a member to the leader.
+func GetInterval(memberCount int) time.Duration {
 	return min(max(minInterval, time.Duration(memberCount)*intervalPerMember), maxInterval)
 }
 
@@ -155,7 +156,7 @@ func (s *Sender) sendRound() (memberCount int) {
 // chooseRecipients returns the voters of one round. Followers need reports only to take over, so in a large cluster they get one
 // every maxInterval or second round while the leader answers. It requires the mutex.
 func (s *Sender) chooseRecipients(state *topology.State) []topology.NodeID {
-	voters, interval := state.Map.GetVoterIDs(), getInterval(len(state.Map.Nodes))
+	voters, interval := state.Map.GetVoterIDs(), GetInterval(len(state.Map.Nodes))
 	isOneOfMany := len(state.Map.Nodes) > 3*len(voters) && !slices.Contains(voters, s.env.NodeID)
 	hasLeader := slices.Contains(voters, state.LeaderID) && time.Since(s.leaderHeardAt) < interval*3/2
 	if isOneOfMany && hasLeader && time.Since(s.followersReportedAt) < max(maxInterval, 2*interval)-interval/4 {

@@ -19,7 +19,7 @@ func (t *Tracker) updateVerdict() {
 	}
 	defer t.verdictMutex.Unlock()
 	clusterMap, now := t.state.GetMap(), time.Now()
-	if now.Sub(t.verdictTime) < getInterval(len(clusterMap.Nodes))/verdictsPerInterval {
+	if now.Sub(t.verdictTime) < GetInterval(len(clusterMap.Nodes))/verdictsPerInterval {
 		return
 	}
 	t.verdictTime = now

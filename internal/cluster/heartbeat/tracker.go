@@ -18,7 +18,6 @@ import (
 	"github.com/palisade-docs/quire/internal/cluster/outlier"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
-	"github.com/palisade-docs/quire/internal/rpc/pacing"
 	"github.com/palisade-docs/quire/internal/rpc/transport"
 	"github.com/palisade-docs/quire/internal/storage/disk"
 )
@@ -30,6 +29,7 @@ const (
 	lastingSilence = 4 * time.Second
 	// livenessCacheDuration bounds how often the reports of all nodes are walked.
 	livenessCacheDuration = 25 * time.Millisecond
+	majorityProofDuration = silenceLimit / 4
 )
 
 var (
@@ -63,8 +63,10 @@ type Observation struct {
 	Report *topologypb.NodeReport
 	// HeldRanges replaces Report.HeldRanges.
 	HeldRanges keyspace.RangeSet
-	// Silence is the time since that report, or else since the voter learned of the member.
+	// Silence is the time since that report, or else since the voter learned of the member, without OwnDelay.
 	Silence time.Duration
+	// OwnDelay is the part of that time in which the voter could not have received a report.
+	OwnDelay time.Duration
 	// ArrivalVersion is the version that the voter had applied when Report arrived.
 	ArrivalVersion uint64
 	// SlowEvidence is nil unless the member is marked as slow.
@@ -73,12 +75,19 @@ type Observation struct {
 	IsUndialable bool
 	// IsCatchingUp means that the member has returned from an absence, and still lacks commits.
 	IsCatchingUp bool
+	// IsGaining means that it is catching up, and that its lag has recently been the lowest since its return.
+	IsGaining bool
 	// Uptime is the time for which the voter has had reports of the member's current process.
 	Uptime time.Duration
 }
 
 // IsUp reports whether the member has reported recently.
-func (o Observation) IsUp() bool { return o.Report != nil && o.Silence < silenceLimit }
+func (o Observation) IsUp() bool { return o.Report != nil && o.Silence+o.OwnDelay < silenceLimit }
+
+// IsUndecided reports whether only the voter's own delay keeps the member from being up. It is not down either.
+func (o Observation) IsUndecided() bool {
+	return o.Report != nil && !o.IsUp() && o.Silence < silenceLimit
+}
 
 type lastBeat struct {
 	report         *topologypb.NodeReport
@@ -88,6 +97,17 @@ type lastBeat struct {
 	// startTime is the arrival of the first report with the incarnation of report.
 	startTime    time.Time
 	isCatchingUp bool
+	// ownDelay is the total of the voter's delayMeter at the arrival.
+	ownDelay time.Duration
+	// lowestLag is that of the replica since it has been catching up, and lowestLagTime when it was reported.
+	lowestLag     uint64
+	lowestLagTime time.Time
+}
+
+// majorityProof says that a majority of the members of clusterMap counts as up until endTime, even without a further report.
+type majorityProof struct {
+	clusterMap *topologypb.ClusterMap
+	endTime    time.Time
 }
 
 // Tracker is a voter's side of the heartbeats.
@@ -97,7 +117,11 @@ type Tracker struct {
 	log   Log
 	maps  *mapServer
 
+	// majority lets commits pass CheckMajority without the mutex.
+	majority atomic.Pointer[majorityProof]
+
 	mutex     sync.Mutex
+	ownDelay  delayMeter
 	beats     map[topology.NodeID]lastBeat
 	primary   primaryPolicy
 	reference referenceLoad
@@ -117,9 +141,6 @@ type Tracker struct {
 	// prolongedDownCount for errcode.MaxRecentOutage.
 	lastingDownCount, prolongedDownCount int
 
-	// incarnationRounds run one at a time.
-	incarnationRounds pacing.Queue[[]*topologypb.NodeReport, map[topology.NodeID]uint64]
-
 	// verdict is a copy of the leader's on a follower.
 	verdict atomic.Pointer[outlier.Verdict]
 	// verdictMutex serializes updateVerdict, and guards verdictTime.
@@ -130,9 +151,8 @@ type Tracker struct {
 // NewTracker registers the voter's heartbeat calls.
 func NewTracker(env environment.Environment, state ReplicatedState, log Log) *Tracker {
 	tracker := &Tracker{env: env, state: state, log: log, beats: map[topology.NodeID]lastBeat{}}
-	tracker.incarnationRounds.Slots = make(chan struct{}, 1)
 	tracker.verdict.Store(&outlier.Verdict{})
-	tracker.maps = serveMaps(env.Server, getLogMapMethod, state.GetMap, func() topology.CommitPosition { return GetAppliedPosition(state, log) })
+	tracker.maps = serveMaps(env.Server, getLogMapMethod, state.GetMap, func() topology.CommitPosition { return GetAppliedPosition(state, log) }, tracker.listReportedEpochs)
 	beatMethod.Handle(env.Server, tracker.receiveBeat)
 	return tracker
 }
@@ -147,18 +167,8 @@ func (t *Tracker) receiveBeat(_ context.Context, request *heartbeatpb.BeatReques
 	if report == nil {
 		return nil, errcode.New(errcode.InvalidArgument, "the heartbeat has no report")
 	}
+	response.NeedsRanges = !t.recordReport(report, request.Ranges, response.Position.GetVersion())
 	t.mutex.Lock()
-	report.Shards = cmp.Or(report.Shards, t.beats[report.NodeId].report.GetShards())
-	ranges, hasBase := t.beats[report.NodeId].ranges.applyUpdate(request.Ranges)
-	if response.NeedsRanges = !hasBase; hasBase {
-		report.JournalGapRanges = topology.EncodeRangeSet(ranges.journalGaps)
-		beat := lastBeat{report: report, at: time.Now(), arrivalVersion: response.Position.GetVersion(), ranges: ranges, startTime: time.Now()}
-		if previous := t.beats[report.NodeId]; previous.report != nil && previous.report.Incarnation == report.Incarnation {
-			beat.startTime = previous.startTime
-		}
-		beat.isCatchingUp = beat.checkCatchingUp(t.beats[report.NodeId], t.env.View.GetState().Map)
-		t.beats[report.NodeId] = beat
-	}
 	if response.IsLeader {
 		t.countLiveness()
 		response.DownNodes, response.FullNodes, response.PrimaryId = t.downNodes, t.fullNodes, t.choosePrimary()
@@ -174,16 +184,53 @@ func (t *Tracker) receiveBeat(_ context.Context, request *heartbeatpb.BeatReques
 	return response, nil
 }
 
+// recordReport returns false, and ignores report, if the base of update is unknown. The work on the ranges does not hold the mutex.
+func (t *Tracker) recordReport(report *topologypb.NodeReport, update *heartbeatpb.RangesUpdate, arrivalVersion uint64) (hasBase bool) {
+	t.mutex.Lock()
+	now := time.Now()
+	previous, beat := t.beats[report.NodeId], lastBeat{report: report, at: now, arrivalVersion: arrivalVersion, startTime: now, ownDelay: t.ownDelay.getTotal(now)}
+	t.mutex.Unlock()
+	if beat.ranges, hasBase = previous.ranges.applyUpdate(update); !hasBase {
+		return false
+	}
+	report.Shards, report.JournalGapRanges = cmp.Or(report.Shards, previous.report.GetShards()), topology.EncodeRangeSet(beat.ranges.journalGaps)
+	if previous.report != nil && previous.report.Incarnation == report.Incarnation {
+		beat.startTime = previous.startTime
+	}
+	beat.isCatchingUp = beat.checkCatchingUp(previous, t.env.View.GetState().Map)
+	beat.trackLowestLag(previous)
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if !t.beats[report.NodeId].at.After(now) || t.beats[report.NodeId].report == nil {
+		t.beats[report.NodeId] = beat
+	}
+	return true
+}
+
+// listReportedEpochs returns the map epochs of the members' last reports.
+func (t *Tracker) listReportedEpochs() map[uint64]bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	epochs := map[uint64]bool{}
+	for _, beat := range t.beats {
+		epochs[beat.report.GetMapEpoch()] = true
+	}
+	return epochs
+}
+
 // observeMember requires the mutex.
 func (t *Tracker) observeMember(id topology.NodeID, now time.Time) Observation {
 	beat, isKnown := t.beats[id]
 	if !isKnown {
-		beat.at = now
+		beat.at, beat.ownDelay = now, t.ownDelay.getTotal(now)
 		t.beats[id] = beat
 	}
-	observation := Observation{Report: beat.report, HeldRanges: beat.ranges.held, Silence: now.Sub(beat.at), ArrivalVersion: beat.arrivalVersion, SlowEvidence: t.verdict.Load().FindEvidence(id)}
+	observation := Observation{Report: beat.report, HeldRanges: beat.ranges.held, ArrivalVersion: beat.arrivalVersion, SlowEvidence: t.verdict.Load().FindEvidence(id)}
+	observation.OwnDelay = max(0, min(t.ownDelay.getTotal(now)-beat.ownDelay, now.Sub(beat.at)))
+	observation.Silence = now.Sub(beat.at) - observation.OwnDelay
 	if beat.report != nil {
 		observation.Uptime, observation.IsCatchingUp = now.Sub(beat.startTime), beat.isCatchingUp
+		observation.IsGaining = beat.isCatchingUp && now.Sub(beat.lowestLagTime) < maxStagnation
 	}
 	if span := t.probeFailures[id]; span.count >= maxProbeFailureCount {
 		observation.IsUndialable = observation.IsUp()
@@ -198,7 +245,8 @@ func (t *Tracker) countLiveness() {
 	if now.Sub(t.countedAt) < livenessCacheDuration {
 		return
 	}
-	members := t.state.GetMap().Nodes
+	clusterMap, recentCount := t.state.GetMap(), 0
+	members := clusterMap.Nodes
 	if !t.env.View.GetState().Map.FindNode(t.env.NodeID).GetIsVoter() {
 		// No node reports to a former voter, so that silence must not count after its next promotion.
 		maps.DeleteFunc(t.beats, func(_ topology.NodeID, beat lastBeat) bool { return now.Sub(beat.at) >= silenceLimit/2 })
@@ -208,7 +256,10 @@ func (t *Tracker) countLiveness() {
 	t.memoryLimits, t.catchingUpNodes = t.findMemoryLimits(members), nil
 	for _, member := range members {
 		if observation := t.observeMember(member.Id, now); observation.IsUp() {
-			if t.upCount++; t.beats[member.Id].isCatchingUp && len(t.catchingUpNodes) < len(members)/2 {
+			if observation.Silence+observation.OwnDelay < silenceLimit-majorityProofDuration {
+				recentCount++
+			}
+			if t.upCount++; observation.IsCatchingUp && len(t.catchingUpNodes) < len(members)/2 {
 				t.catchingUpNodes = append(t.catchingUpNodes, member.Id)
 			}
 			usage := vfs.DiskUsage{AvailBytes: observation.Report.DiskFreeBytes, TotalBytes: observation.Report.DiskTotalBytes}
@@ -221,17 +272,23 @@ func (t *Tracker) countLiveness() {
 			if observation.IsUndialable {
 				t.upCount++
 				t.undialableCount++
-			} else if observation.Silence >= lastingSilence {
-				if t.lastingDownCount++; observation.Silence >= errcode.MaxRecentOutage {
+			} else if silence := observation.Silence + observation.OwnDelay; silence >= lastingSilence {
+				if t.lastingDownCount++; silence >= errcode.MaxRecentOutage {
 					t.prolongedDownCount++
 				}
 			}
 		}
 	}
+	if 2*recentCount > len(members) {
+		t.majority.Store(&majorityProof{clusterMap, now.Add(majorityProofDuration)})
+	}
 }
 
-// CheckMajority returns Unavailable unless a majority of all members has reported recently.
+// CheckMajority returns Unavailable unless a majority of all members has reported recently. The voter's own delay excuses no member here.
 func (t *Tracker) CheckMajority() error {
+	if proof := t.majority.Load(); proof != nil && proof.clusterMap == t.state.GetMap() && time.Now().Before(proof.endTime) {
+		return nil
+	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.countLiveness()
@@ -245,10 +302,10 @@ func (t *Tracker) CheckMajority() error {
 
 // ObserveMembers returns an Observation for each member of clusterMap, and forgets retired ids.
 func (t *Tracker) ObserveMembers(clusterMap *topologypb.ClusterMap) map[topology.NodeID]Observation {
-	now := time.Now()
 	observations := make(map[topology.NodeID]Observation, len(clusterMap.Nodes))
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	now := time.Now()
 	for _, member := range clusterMap.Nodes {
 		observations[member.Id] = t.observeMember(member.Id, now)
 	}

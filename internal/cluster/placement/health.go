@@ -12,7 +12,9 @@ import (
 // NodeHealth is what the leader knows about one member.
 type NodeHealth struct {
 	IsUp bool
-	// Silence is the time since the member's last report.
+	// IsUndecided is set instead of IsUp if the member's report is late only by the leader's own delay.
+	IsUndecided bool
+	// Silence is the time since the member's last report, without that delay.
 	Silence time.Duration
 	// Uptime is the time for which the leader has had reports of the member's current process.
 	Uptime time.Duration
@@ -53,6 +55,15 @@ func (h Health) HasMajority() bool {
 		upCount += convertBool(health.IsUp || health.isStalled)
 	}
 	return 2*upCount > len(h)
+}
+
+func (h Health) hasUndecidedMember() bool {
+	for _, health := range h {
+		if health.IsUndecided {
+			return true
+		}
+	}
+	return false
 }
 
 func (h Health) countUp(ids []topology.NodeID) int {

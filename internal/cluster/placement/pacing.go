@@ -39,6 +39,15 @@ func (p *planner) countAffectedHolders() {
 	}
 }
 
+// HasMassFailure reports whether so many members are down or catching up that the others have no capacity to spare.
+func (h Health) HasMassFailure() bool {
+	affectedCount := 0
+	for _, health := range h {
+		affectedCount += convertBool(!health.IsUp || health.IsCatchingUp)
+	}
+	return affectedCount > max(maxUnpacedNodeCount, len(h)/nodesPerSpreadMove)
+}
+
 func (p *planner) isMassFailure() bool { return p.affectedHolderCount > maxUnpacedNodeCount }
 
 // isPaced reports whether the repair of set yields to others. Full disks need the space that only repairs release.

@@ -103,7 +103,7 @@ type planner struct {
 
 // PlanNextMap returns the map that follows input.Map, or input.Map itself if nothing should change.
 func PlanNextMap(input Input) *topologypb.ClusterMap {
-	if !input.Health.HasMajority() {
+	if !input.Health.HasMajority() || input.Health.hasUndecidedMember() {
 		return input.Map
 	}
 	next := topology.CloneMap(input.Map)

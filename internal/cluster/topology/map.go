@@ -2,6 +2,7 @@ package topology
 
 import (
 	"sort"
+	"sync"
 	"sync/atomic"
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
@@ -20,6 +21,8 @@ type Map struct {
 	nodesByID    map[NodeID]*topologypb.Node
 	groupsByID   map[uint64]*topologypb.BlobGroup
 	gatewayCount int
+	// getShardsByReplica is computed on first use.
+	getShardsByReplica func() map[NodeID][]*topologypb.Shard
 	// lastAssignment caches GetAssignedRanges, which a node calls with its own id.
 	lastAssignment *atomic.Pointer[assignment]
 	// recoveryDigest is set by a View.
@@ -48,8 +51,20 @@ func NewMap(message *topologypb.ClusterMap) *Map {
 	for _, shard := range message.Shards {
 		m.shardsByID[shard.Id] = shard
 	}
+	m.getShardsByReplica = sync.OnceValue(func() map[NodeID][]*topologypb.Shard {
+		shards := map[NodeID][]*topologypb.Shard{}
+		for _, shard := range message.Shards {
+			for _, id := range shard.Replicas {
+				shards[id] = append(shards[id], shard)
+			}
+		}
+		return shards
+	})
 	return m
 }
+
+// ListShardsOf returns the shards of which the node is a replica. The caller must not modify the result.
+func (m *Map) ListShardsOf(id NodeID) []*topologypb.Shard { return m.getShardsByReplica()[id] }
 
 func (m *Map) withRecoveryDigest(digest uint64) *Map {
 	if digest == m.recoveryDigest {
