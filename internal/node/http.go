@@ -138,7 +138,8 @@ func (n *Node) serveRequest(writer *slowlink.Response, request *http.Request, cl
 	case path == "/readyz":
 		// No admission covers this wait.
 		releaseBudget := writer.ChargeBudget()
-		isReady := !n.isStopping.Load() && n.public.CheckReadiness(request.Context()) == nil
+		// A node has heartbeats from before it can take a snapshot.
+		isReady := !n.isStopping.Load() && n.public.CheckReadiness(request.Context()) == nil && !n.heartbeats.IsExcludedForPacketLoss()
 		releaseBudget()
 		writeHealth(writer, isReady)
 	case path == transport.PeerPath:

@@ -77,7 +77,7 @@ type Controller struct {
 	coverage    placement.CoverageCache
 	criticalIDs atomic.Pointer[criticalMembers]
 	status      sharedCall[*quirev1.GetClusterStatusResponse]
-	// The status has its own budget, so that it never waits for the planner.
+
 	planBudget, statusBudget *cpuBudget
 }
 
@@ -86,7 +86,8 @@ func Start(config Config) *Controller {
 	if config.PlanNextMap == nil {
 		config.PlanNextMap = placement.PlanNextMap
 	}
-	c := &Controller{config: config, tasks: lifetime.NewGroup(), mapSlot: make(chan struct{}, 1), planBudget: newCPUBudget(), statusBudget: newCPUBudget()}
+	c := &Controller{config: config, tasks: lifetime.NewGroup(), mapSlot: make(chan struct{}, 1)}
+	c.planBudget, c.statusBudget = newCPUBudgets(config.Metrics)
 	admitMethod.Handle(config.Server, c.admitNode)
 	getStatusMethod.Handle(config.Server, c.getStatus)
 	configureMethod.Handle(config.Server, c.configureCluster)

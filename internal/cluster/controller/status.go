@@ -22,7 +22,7 @@ const (
 
 // getStatusSpacing returns the spacing on the leader, divided by divisor.
 func getStatusSpacing(memberCount int, divisor time.Duration) runSpacing {
-	return runSpacing{afterEnd: min(time.Duration(memberCount)*statusSpacingPerMember, maxStatusSpacing) / divisor, beforeEnd: maxStatusSpacing / divisor}
+	return runSpacing{afterEnd: min(max(maxStatusSpacing/2, time.Duration(memberCount)*statusSpacingPerMember), maxStatusSpacing) / divisor, beforeEnd: maxStatusSpacing / divisor}
 }
 
 func (c *Controller) getStatus(ctx context.Context, _ *quirev1.GetClusterStatusRequest) (*quirev1.GetClusterStatusResponse, error) {

@@ -63,7 +63,11 @@ func (t *Tracker) probeMember(ctx context.Context, id topology.NodeID) error {
 }
 
 // HasDialableMajority reports whether a majority of all members has reported recently, and has not failed ProbeMembers.
+// A voter that loses large packets reaches no member.
 func (t *Tracker) HasDialableMajority() bool {
+	if t.losesLargePackets() {
+		return false
+	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.countLiveness()
@@ -72,6 +76,9 @@ func (t *Tracker) HasDialableMajority() bool {
 
 // ProbeMajority is HasDialableMajority for a voter that does not lead. It calls the members.
 func (t *Tracker) ProbeMajority(ctx context.Context) bool {
+	if t.losesLargePackets() {
+		return false
+	}
 	ctx, cancel := context.WithTimeout(ctx, majorityProbeTimeout)
 	defer cancel()
 	members := t.state.GetMap().Nodes

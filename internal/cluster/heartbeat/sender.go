@@ -45,9 +45,10 @@ type Sender struct {
 	// routingFetchSlot replaces mapFetchSlot while the disk is stalled.
 	mapFetchSlot, mapSaveSlot, routingFetchSlot chan struct{}
 	// incarnation is NodeReport.Incarnation.
-	incarnation atomic.Uint64
-	isBusy      atomic.Bool
-	isStopping  atomic.Bool
+	incarnation       atomic.Uint64
+	isBusy            atomic.Bool
+	isStopping        atomic.Bool
+	losesLargePackets atomic.Bool
 	// These belong to the goroutine of sendRound. stalledAt is zero unless the disk is stalled.
 	shardsReportedAt, stalledAt time.Time
 	ranges                      reportedRanges
@@ -70,8 +71,9 @@ func StartSender(env environment.Environment, fillReport func(*topologypb.NodeRe
 		mapFetchSlot: make(chan struct{}, 1), mapSaveSlot: make(chan struct{}, 1), busyVoters: map[topology.NodeID]bool{}, leaderHeardAt: time.Now(),
 	}
 	s.maps = serveMaps(env.Server, getMapMethod, func() *topologypb.ClusterMap { return env.View.GetState().Map.ClusterMap }, env.View.Observed.GetPosition, nil)
-	getIncarnationMethod.HandleInline(env.Server, func(context.Context, *heartbeatpb.GetIncarnationRequest) (*heartbeatpb.GetIncarnationResponse, error) {
-		return &heartbeatpb.GetIncarnationResponse{Incarnation: s.incarnation.Load(), IsStopping: s.isStopping.Load()}, nil
+	getIncarnationMethod.HandleInline(env.Server, func(_ context.Context, request *heartbeatpb.GetIncarnationRequest) (*heartbeatpb.GetIncarnationResponse, error) {
+		padding := probePadding[:min(len(request.Padding), packetProbeBytes)]
+		return &heartbeatpb.GetIncarnationResponse{Incarnation: s.incarnation.Load(), IsStopping: s.isStopping.Load(), Padding: padding}, nil
 	})
 	s.tasks.Start(func(ctx context.Context) {
 		for {
@@ -82,6 +84,7 @@ func StartSender(env environment.Environment, fillReport func(*topologypb.NodeRe
 		}
 	})
 	s.tasks.Start(s.meter.runTimerProbes)
+	s.tasks.Start(s.runPacketProbes)
 	probedAt := time.Now()
 	s.tasks.StartPeriodic(minInterval, func(context.Context) {
 		// A marked node gets few writes, and must still find out whether its disk is slow.
@@ -114,6 +117,7 @@ func (s *Sender) sendRound() (memberCount int) {
 	storedEpoch, state := s.env.View.GetState().Map.Epoch, s.routingEnv.View.GetState()
 	report := &topologypb.NodeReport{NodeId: s.env.NodeID, MapEpoch: storedEpoch, Incarnation: s.updateIncarnation(storedEpoch)}
 	report.MemoryLimitBytes, report.IsStopping = s.env.GetMemoryBytes(), s.isStopping.Load()
+	report.LosesLargePackets = s.losesLargePackets.Load()
 	s.fillReport(report)
 	if s.env.Disk.IsStalled() {
 		s.stalledAt = cmp.Or(s.stalledAt, time.Now())

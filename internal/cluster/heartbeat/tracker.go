@@ -254,6 +254,7 @@ func (t *Tracker) countLiveness() {
 	t.countedAt, t.downNodes, t.upCount, t.memberCount = now, nil, 0, len(members)
 	t.fullNodes, t.undialableCount, t.lastingDownCount, t.prolongedDownCount = map[topology.NodeID]uint32{}, 0, 0, 0
 	t.memoryLimits, t.catchingUpNodes = t.findMemoryLimits(members), nil
+	var lossyIDs []topology.NodeID
 	for _, member := range members {
 		if observation := t.observeMember(member.Id, now); observation.IsUp() {
 			if observation.Silence+observation.OwnDelay < silenceLimit-majorityProofDuration {
@@ -261,6 +262,9 @@ func (t *Tracker) countLiveness() {
 			}
 			if t.upCount++; observation.IsCatchingUp && len(t.catchingUpNodes) < len(members)/2 {
 				t.catchingUpNodes = append(t.catchingUpNodes, member.Id)
+			}
+			if observation.Report.LosesLargePackets {
+				lossyIDs = append(lossyIDs, member.Id)
 			}
 			usage := vfs.DiskUsage{AvailBytes: observation.Report.DiskFreeBytes, TotalBytes: observation.Report.DiskTotalBytes}
 			if level := disk.GetSpaceLevel(usage); level != disk.SpaceAvailable {
@@ -279,6 +283,7 @@ func (t *Tracker) countLiveness() {
 			}
 		}
 	}
+	t.excludeLossyNodes(lossyIDs)
 	if 2*recentCount > len(members) {
 		t.majority.Store(&majorityProof{clusterMap, now.Add(majorityProofDuration)})
 	}

@@ -177,6 +177,8 @@ func (p *planner) assessNodes(a *Assessment) {
 			problems = append(problems, name) // It is only counted.
 		case !m.IsUp:
 			problems = append(problems, fmt.Sprintf("%s has not reported for %v; %s", name, silence, p.describeRepair(m, a.Assignments[m.Id])))
+		case m.Report.LosesLargePackets:
+			problems = append(problems, name+" exchanges small messages with its peers, but large ones are lost; check the MTU of its network, or stop it")
 		case m.Report.IsDiskStalled:
 			problems = append(problems, name+" has a stalled disk, and syncs nothing; check the device and its free space, or stop the node so that it is repaired")
 		case m.Report.IsReplicaStuck:

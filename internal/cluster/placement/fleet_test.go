@@ -259,6 +259,13 @@ func (f *fleet) benchmarkComputations(b *testing.B) {
 		{"plan", func() { PlanNextMap(input) }},
 		{"feed_floor", func() { ComputeFeedFloor(input) }},
 		{"validate", func() { _ = ValidateChange(input, next, Overrides{}) }},
+		{"collector_coverage", func() {
+			var counter keyspace.CoverageCounter
+			for _, health := range input.Health {
+				counter.AddRanges(health.HeldRanges, 2)
+			}
+			counter.GetRanges(2)
+		}},
 		{"diff", func() { topology.DiffMaps(input.Map, next) }},
 		{"adopt", func() {
 			adopted, _ := topology.ApplyMapEdits(input.Map, difference, edits)

@@ -129,3 +129,32 @@ func TestReturnUndoesMovesIntoFewerZones(t *testing.T) {
 	}
 	f.checkRestored()
 }
+
+func TestUndecidedMemberPostponesThePlan(t *testing.T) {
+	f := newFleet(t, 1, 60, 24, 10e6)
+	f.stopZone()
+	f.skipSeconds(3)
+	health := f.input.Health[1]
+	for _, isUndecided := range []bool{true, false} {
+		health.IsUp, health.IsUndecided = !isUndecided, isUndecided
+		if f.input.Health[1] = health; (PlanNextMap(f.input) == f.input.Map) != isUndecided {
+			t.Errorf("with IsUndecided = %t, expected the failover only once every member is decided", isUndecided)
+		}
+	}
+}
+
+func TestReturnedReplicaIsReplacedOnlyIfItDoesNotGain(t *testing.T) {
+	f := newFleet(t, 1, 60, 24, 10e6)
+	id := f.input.Map.Shards[0].Replicas[0]
+	f.stoppedAt[id] = f.second
+	f.skipSeconds(300)
+	f.startZone()
+	f.advanceNodes()
+	health := f.input.Health[id]
+	for _, isGaining := range []bool{true, false} {
+		health.IsGaining = isGaining
+		if f.input.Health[id] = health; slices.Contains(PlanNextMap(f.input).Shards[0].Leaving, id) == isGaining {
+			t.Errorf("with IsGaining = %t, expected a replacement of node %d only if it does not gain", isGaining, id)
+		}
+	}
+}

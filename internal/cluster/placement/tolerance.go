@@ -2,15 +2,15 @@ package placement
 
 import (
 	"fmt"
-	"maps"
-	"math"
 	"slices"
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 )
 
-// isDependable reports whether m is up, can sync, and holds what it reports.
-func (m *member) isDependable() bool { return m.IsUp && !m.IsOutdated && !m.Report.IsDiskStalled }
+// isDependable reports whether m is up, can sync and send data, and holds what it reports.
+func (m *member) isDependable() bool {
+	return m.IsUp && !m.IsOutdated && !m.Report.IsDiskStalled && !m.Report.LosesLargePackets
+}
 
 // isCompleteOn reports whether m can supply every write to set that it has acknowledged.
 func (set *replicaSet) isCompleteOn(m *member) bool {
@@ -64,7 +64,16 @@ func (p *planner) countJournalHosts(maxCount int) int {
 	for _, m := range members {
 		rangesByHost[m.host] = rangesByHost[m.host].Union(keyspace.RangeSet(filterItems(m.HeldRanges, copiedRanges.Overlaps)).Intersect(copiedRanges).Subtract(m.getJournalGaps()))
 	}
-	return min(maxCount, findLowestCoverage(slices.Concat(slices.Collect(maps.Values(rangesByHost))...)))
+	var counter keyspace.CoverageCounter
+	for _, ranges := range rangesByHost {
+		counter.AddRanges(ranges, maxCount)
+	}
+	for hostCount := 1; hostCount < maxCount; hostCount++ {
+		if len(counter.GetRanges(hostCount).Subtract(counter.GetRanges(hostCount+1))) > 0 {
+			return hostCount
+		}
+	}
+	return maxCount
 }
 
 // findScarceJournalRanges returns the journal gaps of members, without those that replicas on hostCount hosts can fill.
@@ -82,22 +91,6 @@ func (p *planner) findScarceJournalRanges(members []*member, hostCount int) keys
 		}
 	}
 	return keyspace.NewRangeSet(ranges...)
-}
-
-// findLowestCoverage returns the lowest positive number of ranges that contain one key, or math.MaxInt without ranges.
-func findLowestCoverage(ranges []keyspace.Range) int {
-	countChanges := make(map[string]int, len(ranges))
-	for _, keyRange := range ranges {
-		countChanges[keyRange.Start]++
-		countChanges[keyRange.End]--
-	}
-	lowestCount, count := math.MaxInt, 0
-	for _, bound := range slices.Sorted(maps.Keys(countChanges)) {
-		if count += countChanges[bound]; count > 0 {
-			lowestCount = min(lowestCount, count)
-		}
-	}
-	return lowestCount
 }
 
 // assessTolerance sets the fault tolerances of a, and explains them where they are below the expected ones.

@@ -94,6 +94,11 @@ var defects = []defect{
 		"testing/healtest", "TestRepairFromOldImageKeepsTheOnlyCopy", `no successful read`,
 	},
 	{
+		"own_delay_extends_node_majority",
+		"cluster/heartbeat/tracker.go", "o.Report != nil && o.Silence+o.OwnDelay < silenceLimit }", "o.Report != nil && o.Silence < silenceLimit }",
+		"cluster/heartbeat", "TestOwnPauseMakesNoMemberDownAndGrantsNoMajority", `expected a refusal`,
+	},
+	{
 		"trust_restarted_repair_source",
 		"data/blob/verification.go", "intersectsEveryQuorum(group, s.verifiedIDs)", "intersectsEveryQuorum(group, s.comparedIDs)",
 		"testing/healtest", "TestNodeWithTheOnlyCopyIsNotRemoved", `expected a refusal`,

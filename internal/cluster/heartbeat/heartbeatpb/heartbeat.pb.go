@@ -526,7 +526,9 @@ func (x *GetMapResponse) GetPosition() *topologypb.CommitPosition {
 }
 
 type GetIncarnationRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The response repeats it.
+	Padding       []byte `protobuf:"bytes,1,opt,name=padding,proto3" json:"padding,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -561,11 +563,19 @@ func (*GetIncarnationRequest) Descriptor() ([]byte, []int) {
 	return file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_rawDescGZIP(), []int{7}
 }
 
+func (x *GetIncarnationRequest) GetPadding() []byte {
+	if x != nil {
+		return x.Padding
+	}
+	return nil
+}
+
 type GetIncarnationResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The NodeReport.incarnation of the node's next report.
 	Incarnation   uint64 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	IsStopping    bool   `protobuf:"varint,2,opt,name=is_stopping,json=isStopping,proto3" json:"is_stopping,omitempty"`
+	Padding       []byte `protobuf:"bytes,3,opt,name=padding,proto3" json:"padding,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -612,6 +622,13 @@ func (x *GetIncarnationResponse) GetIsStopping() bool {
 		return x.IsStopping
 	}
 	return false
+}
+
+func (x *GetIncarnationResponse) GetPadding() []byte {
+	if x != nil {
+		return x.Padding
+	}
+	return nil
 }
 
 var File_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto protoreflect.FileDescriptor
@@ -666,12 +683,14 @@ const file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_rawDesc = "" +
 	"\x0eGetMapResponse\x125\n" +
 	"\x03map\x18\x01 \x01(\v2#.quire.internal.topology.ClusterMapR\x03map\x127\n" +
 	"\x05edits\x18\x02 \x01(\v2!.quire.internal.topology.MapEditsR\x05edits\x12C\n" +
-	"\bposition\x18\x03 \x01(\v2'.quire.internal.topology.CommitPositionR\bposition\"\x17\n" +
-	"\x15GetIncarnationRequest\"[\n" +
+	"\bposition\x18\x03 \x01(\v2'.quire.internal.topology.CommitPositionR\bposition\"1\n" +
+	"\x15GetIncarnationRequest\x12\x18\n" +
+	"\apadding\x18\x01 \x01(\fR\apadding\"u\n" +
 	"\x16GetIncarnationResponse\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1f\n" +
 	"\vis_stopping\x18\x02 \x01(\bR\n" +
-	"isStoppingBGZEgithub.com/palisade-docs/quire/internal/cluster/heartbeat/heartbeatpbb\x06proto3"
+	"isStopping\x12\x18\n" +
+	"\apadding\x18\x03 \x01(\fR\apaddingBGZEgithub.com/palisade-docs/quire/internal/cluster/heartbeat/heartbeatpbb\x06proto3"
 
 var (
 	file_internal_cluster_heartbeat_heartbeatpb_heartbeat_proto_rawDescOnce sync.Once

@@ -2912,6 +2912,8 @@ type NodeReport struct {
 	DiskTotalBytes   uint64 `protobuf:"varint,13,opt,name=disk_total_bytes,json=diskTotalBytes,proto3" json:"disk_total_bytes,omitempty"`
 	// An operation on the disk is overdue.
 	IsDiskStalled bool `protobuf:"varint,17,opt,name=is_disk_stalled,json=isDiskStalled,proto3" json:"is_disk_stalled,omitempty"`
+	// The node exchanges small messages with its peers, and no large ones.
+	LosesLargePackets bool `protobuf:"varint,310,opt,name=loses_large_packets,json=losesLargePackets,proto3" json:"loses_large_packets,omitempty"`
 	// Most heartbeats omit this, and a voter then keeps the previous value.
 	Shards *ShardReports `protobuf:"bytes,14,opt,name=shards,proto3" json:"shards,omitempty"`
 	// The index partitions that the node builds.
@@ -3204,6 +3206,13 @@ func (x *NodeReport) GetDiskTotalBytes() uint64 {
 func (x *NodeReport) GetIsDiskStalled() bool {
 	if x != nil {
 		return x.IsDiskStalled
+	}
+	return false
+}
+
+func (x *NodeReport) GetLosesLargePackets() bool {
+	if x != nil {
+		return x.LosesLargePackets
 	}
 	return false
 }
@@ -4235,7 +4244,7 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1b\n" +
 	"\tmap_epoch\x18\x02 \x01(\x04R\bmapEpoch\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x1b\n" +
-	"\tlog_index\x18\x04 \x01(\x04R\blogIndex\"\x9a\x15\n" +
+	"\tlog_index\x18\x04 \x01(\x04R\blogIndex\"\xcb\x15\n" +
 	"\n" +
 	"NodeReport\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x1b\n" +
@@ -4273,7 +4282,8 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\x12memory_limit_bytes\x18x \x01(\x03R\x10memoryLimitBytes\x12&\n" +
 	"\x0fdisk_free_bytes\x18\f \x01(\x04R\rdiskFreeBytes\x12(\n" +
 	"\x10disk_total_bytes\x18\r \x01(\x04R\x0ediskTotalBytes\x12&\n" +
-	"\x0fis_disk_stalled\x18\x11 \x01(\bR\risDiskStalled\x12=\n" +
+	"\x0fis_disk_stalled\x18\x11 \x01(\bR\risDiskStalled\x12/\n" +
+	"\x13loses_large_packets\x18\xb6\x02 \x01(\bR\x11losesLargePackets\x12=\n" +
 	"\x06shards\x18\x0e \x01(\v2%.quire.internal.topology.ShardReportsR\x06shards\x12X\n" +
 	"\x10index_partitions\x18\x14 \x03(\v2-.quire.internal.topology.IndexPartitionReportR\x0findexPartitions\x12+\n" +
 	"\x11index_limit_bytes\x18\x84\x02 \x01(\x03R\x0findexLimitBytes\x12/\n" +

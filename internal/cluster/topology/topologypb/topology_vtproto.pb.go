@@ -907,6 +907,7 @@ func (m *NodeReport) CloneVT() *NodeReport {
 	r.DiskFreeBytes = m.DiskFreeBytes
 	r.DiskTotalBytes = m.DiskTotalBytes
 	r.IsDiskStalled = m.IsDiskStalled
+	r.LosesLargePackets = m.LosesLargePackets
 	r.Shards = m.Shards.CloneVT()
 	r.IndexLimitBytes = m.IndexLimitBytes
 	r.IsIndexUnwritable = m.IsIndexUnwritable
@@ -3849,6 +3850,18 @@ func (m *NodeReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LosesLargePackets {
+		i--
+		if m.LosesLargePackets {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x13
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.UnreadableVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnreadableVersion))
 		i--
@@ -6168,6 +6181,9 @@ func (m *NodeReport) SizeVT() (n int) {
 	}
 	if m.UnreadableVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnreadableVersion))
+	}
+	if m.LosesLargePackets {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -14708,6 +14724,26 @@ func (m *NodeReport) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 310:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LosesLargePackets", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LosesLargePackets = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -24277,6 +24313,26 @@ func (m *NodeReport) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 310:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LosesLargePackets", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LosesLargePackets = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
