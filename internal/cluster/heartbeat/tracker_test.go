@@ -81,8 +81,8 @@ func (f *voterFixture) runFor(duration time.Duration, ids ...topology.NodeID) {
 	}
 }
 
-func (f *voterFixture) observe(id topology.NodeID) Observation {
-	return f.ObserveMembers(f.GetMap())[id]
+func (f *voterFixture) observeLastMember() Observation {
+	return f.ObserveMembers(f.GetMap())[f.GetMap().NextNodeId-1]
 }
 
 func TestOwnPauseMakesNoMemberDownAndGrantsNoMajority(t *testing.T) {
@@ -99,12 +99,12 @@ func TestOwnPauseMakesNoMemberDownAndGrantsNoMajority(t *testing.T) {
 		time.Sleep(time.Hour)
 		f.version = 100
 		response := f.sendBeat(2)
-		if observation := f.observe(5); len(response.DownNodes)+len(response.CatchingUpNodes) > 0 || !observation.IsUndecided() || observation.IsUp() {
+		if observation := f.observeLastMember(); len(response.DownNodes)+len(response.CatchingUpNodes) > 0 || !observation.IsUndecided() || observation.IsUp() {
 			t.Errorf("after the leader's pause, %v are down, %v are catching up, and node 5 is %+v; expected none, and an undecided node", response.DownNodes, response.CatchingUpNodes, observation)
 		}
 		f.runFor(silenceLimit, 1, 2, 3, 4)
-		if ids := f.sendBeat(2).DownNodes; !slices.Equal(ids, []uint64{5}) || f.observe(5).Silence > 2*silenceLimit {
-			t.Errorf("%v are down, and node 5 is %+v; expected that node, without the pause in its silence", ids, f.observe(5))
+		if ids := f.sendBeat(2).DownNodes; !slices.Equal(ids, []uint64{5}) || f.observeLastMember().Silence > 2*silenceLimit {
+			t.Errorf("%v are down, and node 5 is %+v; expected that node, without the pause in its silence", ids, f.observeLastMember())
 		}
 	})
 }
@@ -117,7 +117,7 @@ func TestIsolatedFollowerCountsNoRepairDelay(t *testing.T) {
 		f.runFor(3*time.Minute, 1)
 		f.isLeader = true
 		f.runFor(time.Second, 1, 2, 3)
-		if silence := f.observe(5).Silence; silence < silenceLimit || silence > 2*silenceLimit {
+		if silence := f.observeLastMember().Silence; silence < silenceLimit || silence > 2*silenceLimit {
 			t.Errorf("node 5 has been silent for %v, expected about 3s", silence)
 		}
 	})
@@ -137,7 +137,7 @@ func TestReturnedMemberGainsOnlyWhileItsLagFalls(t *testing.T) {
 				f.version, f.appliedVersion = f.version+1000, f.appliedVersion+phase.appliedCount
 				f.runFor(time.Second, 5)
 			}
-			if observation := f.observe(5); !observation.IsCatchingUp || observation.IsGaining != phase.isExpected {
+			if observation := f.observeLastMember(); !observation.IsCatchingUp || observation.IsGaining != phase.isExpected {
 				t.Errorf("with %d of 1000 commits applied each second, node 5 is %+v; expected IsGaining = %t", phase.appliedCount, observation, phase.isExpected)
 			}
 		}
