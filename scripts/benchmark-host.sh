@@ -473,6 +473,8 @@ collect_files() {
   echo "$role ${zone:--}" >"$staging/role"
   for name in "${@:2}"; do
     for file in "$report_directory/$name".*; do [[ ! -s $file || $file =~ \.(ready|floor-part)$ || $file == */"$name.json" ]] || cp "$file" "$staging"; done
+    # The parts are needed only if their merge has failed.
+    if [[ $role == generator && $(fetch_file "${generators[0]}" "$name.report.json") == *'"timeline"'* ]]; then rm -f "$staging/$name.part.json"; fi
     if read -r from until < <(fetch_file "${generators[0]}" "$name.interval"); then
       first_time=$((from < first_time ? from : first_time)) last_time=$((until > last_time ? until : last_time))
     fi
