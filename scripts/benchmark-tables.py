@@ -218,7 +218,7 @@ def print_phases(hosts: Sequence[Host]) -> None:
         if "written_count" in first:
             row = [f"Load of {first['object_count']:,} objects, by generator", format_spread([float(result["duration_seconds"]) for result, _ in results])]
         elif "half_seconds" in first:
-            row = [f"Until {first['partition_count']} partitions had caught up; rebalanced after {first['rebalanced_seconds']:.0f} s",
+            row = [f"Until {first['partition_count']} partitions had caught up; rebalanced after {format_values(first['rebalanced_seconds'])} s",
                    format_values(*(float(first[key]) for key in ("half_seconds", "ninety_seconds", "last_seconds")))]
         else:
             continue

@@ -11,7 +11,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"syscall"
 	"time"
 
 	"github.com/palisade-docs/quire"
@@ -23,6 +22,7 @@ const (
 	pollInterval  = 100 * time.Millisecond
 	settleTimeout = 5 * time.Minute
 	maxSeedCount  = 9
+	zoneCount     = 3
 )
 
 // cluster is a set of node processes with TLS, each on its own host.
@@ -31,8 +31,9 @@ type cluster struct {
 	// keys holds the initial key and its successor. The client trusts both.
 	keys    auth.ClusterKeys
 	keyPath string
+	config  quire.Config
 	client  *quire.Client
-	// hadSlowNode is true if a trial has made a node slow since the last restart of all nodes.
+	// hadSlowNode is true if a trial may have made a node slow since the last restart of all nodes.
 	hadSlowNode bool
 }
 
@@ -46,7 +47,8 @@ func waitUntilNoError(ctx context.Context, timeout time.Duration, check func() e
 }
 
 // startNodes starts one node for each of roles, of which the empty one is any. Call stopNodes also after a failure.
-func (c *cluster) startNodes(ctx context.Context, binary, directory string, roles []string) error {
+func (c *cluster) startNodes(ctx context.Context, s *settings, roles []string) error {
+	directory := s.directory
 	firstKey, firstErr := auth.GenerateClusterKey()
 	nextKey, nextErr := auth.GenerateClusterKey()
 	if err := errors.Join(firstErr, nextErr); err != nil {
@@ -68,12 +70,15 @@ func (c *cluster) startNodes(ctx context.Context, binary, directory string, role
 		if err := errors.Join(namespaceErr, logErr); err != nil {
 			return err
 		}
-		added := &server{index: index, endpoint: endpoint, namespace: namespace, logFile: logFile, binary: binary, arguments: []string{
-			"server", "--data-dir", filepath.Join(directory, name), "--listen", endpoint, "--host", name, "--zone", fmt.Sprint("zone-", index%3), "--role", role,
+		added := &server{index: index, endpoint: endpoint, namespace: namespace, logFile: logFile, binary: s.binary, arguments: []string{
+			"server", "--data-dir", filepath.Join(directory, name), "--listen", endpoint, "--host", name, "--zone", fmt.Sprint("zone-", index%zoneCount), "--role", role,
 			"--join", strings.Join(config.Endpoints[:min(len(roles), maxSeedCount)], ","), "--cluster-key", c.keyPath,
 		}}
 		if err := added.assignCores(len(roles)); err != nil {
 			return err
+		}
+		if role == "voter" && s.voterProcessorCount > 0 {
+			added.arguments = append(added.arguments, "--max-procs", fmt.Sprint(s.voterProcessorCount))
 		}
 		if err := added.startProcess(); err != nil {
 			return err
@@ -81,10 +86,10 @@ func (c *cluster) startNodes(ctx context.Context, binary, directory string, role
 		c.servers = append(c.servers, added)
 	}
 	err := waitUntilNoError(ctx, time.Minute, func() error {
-		_, err := quire.InitCluster(ctx, config, quire.InitOptions{FaultTolerance: new(min(2, (len(roles)-1)/2))})
+		_, err := quire.InitCluster(ctx, config, quire.InitOptions{FaultTolerance: new(min(2, (len(roles)-1)/2)), RepairDelay: s.repairDelay, MaxShardBytes: s.maxShardBytes})
 		return err
 	})
-	if err == nil {
+	if c.config = config; err == nil {
 		c.client, err = quire.Connect(ctx, config)
 	}
 	return err
@@ -102,26 +107,11 @@ func (c *cluster) stopNodes() {
 	if c.client != nil {
 		_ = c.client.Close()
 	}
-	_ = c.killNodes() // An interrupted scenario leaves some down.
-}
-
-func (c *cluster) killNodes() (err error) {
-	// All stop first, so that none observes the exit of another.
-	for _, node := range c.servers {
-		_ = node.process.Signal(syscall.SIGSTOP) // stopProcess reports the same error.
-	}
-	for _, node := range c.servers {
-		err = errors.Join(err, node.stopProcess(syscall.SIGKILL))
-	}
-	return err
+	_ = killServers(c.servers) // An interrupted scenario leaves some down.
 }
 
 func (c *cluster) restartNodes() error {
-	err := c.killNodes()
-	for _, node := range c.servers {
-		err = errors.Join(err, node.startProcess())
-	}
-	return err
+	return errors.Join(killServers(c.servers), startServers(c.servers))
 }
 
 // waitUntilHealthy returns the first status that is healthy, and has every node up.

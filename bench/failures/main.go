@@ -8,6 +8,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"os/signal"
 	"runtime"
@@ -35,12 +36,15 @@ var (
 )
 
 type settings struct {
-	binary, nextBinary, directory string
-	nodeCount, objectCount        int
-	hasSeparateRoles, isJSON      bool
-	longAbsence                   time.Duration
-	scenarioNames, roles          []string
-	load                          workload.RunOptions
+	binary, nextBinary, directory                      string
+	nodeCount, objectCount                             int
+	hasSeparateRoles, isJSON                           bool
+	longAbsence, zoneOutage, repairDelay               time.Duration
+	meanPause, linkDelay                               time.Duration
+	generatorCount, observerCount, voterProcessorCount int
+	maxShardBytes                                      uint64
+	scenarioNames, roles, conditionNames               []string
+	load                                               workload.RunOptions
 }
 
 // Other threads enter the namespaces of the nodes, and the main thread identifies that of the router.
@@ -79,6 +83,16 @@ func parseSettings(arguments []string) (*settings, error) {
 	flags.Float64Var(&s.load.Rate, "rate", 0, "folder transactions per second (default: 70% of the measured capacity)")
 	flags.DurationVar(&s.load.Duration, "capacity-duration", 3*time.Minute, "time for which the capacity must be sustained")
 	flags.DurationVar(&s.longAbsence, "long-absence", longAbsence, "absence in the scenario of that name")
+	flags.DurationVar(&s.load.LatencyLimit, "latency-limit", s.load.LatencyLimit, "p99 up to which a rate is sustained, and normal after an overload")
+	flags.DurationVar(&s.zoneOutage, "zone-outage", zoneOutage, "absence of a zone")
+	flags.DurationVar(&s.repairDelay, "repair-delay", 0, "the cluster's setting (default: that of cluster init)")
+	flags.Uint64Var(&s.maxShardBytes, "max-shard-bytes", 0, "the cluster's setting; 1048576 gives a small namespace the stripe count of a large one")
+	flags.IntVar(&s.voterProcessorCount, "voter-procs", 0, "processors of each voter with --separate-roles (default: as for other nodes)")
+	flags.IntVar(&s.generatorCount, "generators", 4, "outages: number of clients that share the load")
+	flags.IntVar(&s.observerCount, "observers", 12, "outages: number of further callers of the status, each once a second")
+	flags.StringSliceVar(&s.conditionNames, "conditions", nil, "outages: stutter-voters or slow-links, which then last throughout each trial")
+	flags.DurationVar(&s.meanPause, "mean-pause", stutterInterval, "stutter-voters: mean length of a pause, and of the run between two")
+	flags.DurationVar(&s.linkDelay, "link-delay", 5*time.Millisecond, "slow-links: delay of every packet that a node sends")
 	flags.StringSliceVar(&s.scenarioNames, "scenarios", allNames, "scenarios to run")
 	flags.StringSliceVar(&s.roles, "targets", targetRoles, "roles of the failing node; those without a node are skipped")
 	flags.BoolVar(&s.isJSON, "json", false, "print one JSON object for each trial, with its timeline")
@@ -96,11 +110,20 @@ func parseSettings(arguments []string) (*settings, error) {
 		return nil, fmt.Errorf("--nodes %d is outside %d to %d", s.nodeCount, minNodeCount, maxNodeCount)
 	case s.longAbsence < faultDuration:
 		return nil, fmt.Errorf("--long-absence %v is below %v", s.longAbsence, faultDuration)
+	case s.zoneOutage < faultDuration:
+		return nil, fmt.Errorf("--zone-outage %v is below %v", s.zoneOutage, faultDuration)
+	case s.generatorCount < 1 || s.generatorCount > maxNodeCount || s.observerCount < 0 || s.observerCount > maxNodeCount || s.voterProcessorCount < 0:
+		return nil, fmt.Errorf("--generators %d must be 1 to %d, --observers %d 0 to %[2]d, and --voter-procs %[4]d not negative", s.generatorCount, maxNodeCount, s.observerCount, s.voterProcessorCount)
+	case s.meanPause <= 0 || s.meanPause > faultDuration || s.linkDelay < 0:
+		return nil, fmt.Errorf("--mean-pause %v must be positive and at most %v, and --link-delay %v not negative", s.meanPause, faultDuration, s.linkDelay)
+	case !isSubset(s.conditionNames, slices.Collect(maps.Keys(conditions))):
+		return nil, fmt.Errorf("--conditions is %q, expected some of %q", s.conditionNames, slices.Sorted(maps.Keys(conditions)))
 	case !isSubset(s.scenarioNames, allNames):
 		return nil, fmt.Errorf("--scenarios is %q, expected some of %q", s.scenarioNames, allNames)
 	case !isSubset(s.roles, targetRoles):
 		return nil, fmt.Errorf("--targets is %q, expected some of %q", s.roles, targetRoles)
 	}
+	s.conditionNames = slices.Compact(slices.Sorted(slices.Values(s.conditionNames)))
 	load.Rate = cmp.Or(load.Rate, 1)
 	return s, load.Validate()
 }
@@ -115,7 +138,7 @@ func (s *settings) runBenchmark(ctx context.Context) (err error) {
 	} else if s.directory, err = os.MkdirTemp("", "quire-failures-"); err == nil {
 		defer func() { err = errors.Join(err, os.RemoveAll(s.directory)) }()
 	}
-	if err := errors.Join(err, startRouter()); err != nil {
+	if err := errors.Join(err, startRouter(s.linkDelay)); err != nil {
 		return err
 	}
 	roles := make([]string, s.nodeCount)
@@ -124,7 +147,7 @@ func (s *settings) runBenchmark(ctx context.Context) (err error) {
 	}
 	running := &cluster{}
 	defer running.stopNodes()
-	if err := running.startNodes(ctx, s.binary, s.directory, roles); err != nil {
+	if err := running.startNodes(ctx, s, roles); err != nil {
 		return err
 	}
 	if _, err := running.waitUntilHealthy(ctx); err != nil {
@@ -165,11 +188,14 @@ func (s *settings) listTrials(running *cluster) (trials []*trial) {
 		} else if selected.targetCount == 0 {
 			roles = []string{""}
 		}
-		if selected.duration == longAbsence {
+		switch selected.duration {
+		case longAbsence:
 			selected.duration = s.longAbsence
+		case zoneOutage:
+			selected.duration = s.zoneOutage.Truncate(time.Second)
 		}
 		for _, role := range roles {
-			added := &trial{cluster: running, scenario: &selected, load: s.load, nextBinary: cmp.Or(s.nextBinary, s.binary), result: result{Scenario: selected.name, Role: role}}
+			added := &trial{cluster: running, scenario: &selected, load: s.load, settings: s, result: result{Scenario: selected.name, Role: role}}
 			added.load.Seed += uint64(len(trials))
 			trials = append(trials, added)
 		}

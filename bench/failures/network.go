@@ -20,15 +20,14 @@ import (
 
 const (
 	routerAddress        = "192.0.2.254"
-	delayDeviceName      = "delay"
 	addedDelay           = 40 * time.Millisecond
 	maxQueuedPacketCount = 1 << 14
 	maxPacketBytes       = 1 << 16
-	// The rules of the faults have the priorities 10 and 40. Only the first precedes the traffic of the generator.
+	// The routing tables of the faults. A table that delays packets has a device of its own.
+	addedDelayTable, linkDelayTable, isolationTable = 100, 101, 102
+	// The rules of the faults have priorities below 20, or 40. Only the former precede the traffic to the generator.
 	routerCommands = `link set lo up
 address add ` + routerAddress + `/32 dev lo
-link set ` + delayDeviceName + ` mtu 60000 txqueuelen 10000 up
-route add default dev ` + delayDeviceName + ` table 100
 rule add priority 20 lookup local
 rule add priority 30 iif lo lookup main
 rule delete priority 0`
@@ -47,7 +46,7 @@ func runIPCommands(format string, arguments ...any) error {
 }
 
 // startRouter configures the namespace of this process. The exit of the process ends its goroutines.
-func startRouter() error {
+func startRouter(linkDelay time.Duration) error {
 	if addresses, err := net.InterfaceAddrs(); err != nil || len(addresses) > 0 {
 		return errors.Join(fmt.Errorf("the network namespace has addresses %v, expected none; use scripts/benchmark-failover.sh", addresses), err)
 	}
@@ -56,16 +55,21 @@ func startRouter() error {
 			return err
 		}
 	}
-	device, err := tundevice.Create(delayDeviceName)
-	if err != nil {
-		return err
+	for table, delay := range map[int]time.Duration{addedDelayTable: addedDelay, linkDelayTable: linkDelay} {
+		device, err := tundevice.Create(fmt.Sprint("delay", table))
+		if err != nil {
+			return err
+		}
+		go delayPackets(device, delay)
+		if err := runIPCommands("link set delay%d mtu 60000 txqueuelen 10000 up\nroute add default dev delay%[1]d table %[1]d", table); err != nil {
+			return err
+		}
 	}
-	go delayPackets(device)
 	return runIPCommands(routerCommands)
 }
 
-// delayPackets returns each packet to the kernel after addedDelay.
-func delayPackets(device *os.File) {
+// delayPackets returns each packet to the kernel after delay.
+func delayPackets(device *os.File, delay time.Duration) {
 	type packet struct {
 		data    []byte
 		dueTime time.Time
@@ -83,7 +87,7 @@ func delayPackets(device *os.File) {
 		if err != nil {
 			return
 		}
-		queue <- packet{bytes.Clone(buffer[:length]), time.Now().Add(addedDelay)}
+		queue <- packet{bytes.Clone(buffer[:length]), time.Now().Add(delay)}
 	}
 }
 
@@ -118,9 +122,29 @@ func addRules(rules ...string) (deleteRules func() error, err error) {
 	return func() error { return applyAction("delete") }, applyAction("add")
 }
 
-// delayHost adds addedDelay to every packet that a host sends.
-func delayHost(index int) (endFault func() error, err error) {
-	return addRules(fmt.Sprintf("priority 10 iif host%d lookup 100", index))
+// delayHosts adds the delay of table to every packet that the hosts of nodes send.
+func delayHosts(nodes []*server, table int) (endFault func() error, err error) {
+	var rules []string
+	for _, node := range nodes {
+		rules = append(rules, fmt.Sprintf("priority 15 iif host%d lookup %d", node.index, table))
+	}
+	return addRules(rules...)
+}
+
+// isolateHosts lets the hosts of nodes reach only each other. The generator gets no answer from them.
+func isolateHosts(nodes []*server) (endFault func() error, err error) {
+	var rules []string
+	routes := fmt.Sprintf("route replace blackhole default table %d", isolationTable)
+	for _, node := range nodes {
+		address := getHostAddress(node.index)
+		routes += fmt.Sprintf("\nroute add %s dev host%d table %d", address, node.index, isolationTable)
+		rules = append(rules, fmt.Sprintf("priority 10 iif host%d lookup %d", node.index, isolationTable), fmt.Sprintf("priority 40 to %s blackhole", address))
+	}
+	if err := runIPCommands("%s", routes); err != nil {
+		return nil, err
+	}
+	deleteRules, err := addRules(rules...)
+	return func() error { return errors.Join(deleteRules(), runIPCommands("route flush table %d", isolationTable)) }, err
 }
 
 // isolateHost drops the packets between a host and the other hosts. The generator still reaches it.

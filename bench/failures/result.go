@@ -23,14 +23,16 @@ type result struct {
 	Role      string    `json:"role,omitempty"`
 	FaultTime time.Time `json:"fault_time"`
 	// Baseline precedes the fault, AfterFault is the rest of the run, and Adapted is the fault without its first adaptationSeconds.
-	Baseline         workload.OperationReport  `json:"baseline"`
-	AfterFault       workload.OperationReport  `json:"after_fault"`
+	Baseline         workload.OperationReport  `json:"baseline,omitzero"`
+	AfterFault       workload.OperationReport  `json:"after_fault,omitzero"`
 	Adapted          *workload.OperationReport `json:"adapted,omitempty"`
 	DetectionSeconds *float64                  `json:"detection_seconds,omitempty"`
 	CatchUpSeconds   *float64                  `json:"catch_up_seconds,omitempty"`
 	StopSeconds      *float64                  `json:"stop_seconds,omitempty"`
-	Misses           []string                  `json:"misses,omitempty"`
-	Report           *workload.Report          `json:"report"`
+	// ElectionCounts are those before, during and after an outage.
+	ElectionCounts []int            `json:"election_counts,omitempty"`
+	Misses         []string         `json:"misses,omitempty"`
+	Report         *workload.Report `json:"report"`
 }
 
 func (r *result) addMiss(format string, arguments ...any) {
@@ -61,7 +63,31 @@ func (r *result) evaluateReport(evaluated *scenario, report *workload.Report) {
 	}
 }
 
+// formatOutage shows the commits of each interval in percent of the offered rate, or of the capacity during an overload.
+func (r *result) formatOutage() string {
+	var shares []string
+	var slowestStatus workload.Milliseconds
+	for _, interval := range r.Report.Verdict.Intervals {
+		rate, format := interval.OfferedPerSecond, "%.0f"
+		switch interval.Phase {
+		case workload.PhaseOverload:
+			rate, format = r.Report.OfferedRate, "[%.0f]"
+		case workload.PhaseSettling:
+			format = "(%.0f)"
+		}
+		shares = append(shares, fmt.Sprintf(format, 100*interval.CommittedPerSecond/max(1, rate)))
+		if interval.Phase != workload.PhaseSettling && interval.StatusLatency != nil {
+			slowestStatus = max(slowestStatus, *interval.StatusLatency)
+		}
+	}
+	return fmt.Sprintf("%-24s goodput %% %s; failed %d %v, elections %v, slowest status %v ms: %s", r.Scenario, strings.Join(shares, " "),
+		r.Report.FailedCount, r.Report.FailedByCode, r.ElectionCounts, slowestStatus, cmp.Or(strings.Join(r.Misses, "; "), "ok"))
+}
+
 func (r *result) formatSummary() string {
+	if r.ElectionCounts != nil {
+		return r.formatOutage()
+	}
 	text := fmt.Sprintf("%-15s %-8s baseline p99 %v ms, max %v ms; then max %v ms", r.Scenario, r.Role, r.Baseline.P99, r.Baseline.Max, r.AfterFault.Max)
 	if r.Adapted != nil {
 		text += fmt.Sprintf(", p99 %v ms after %d s", r.Adapted.P99, adaptationSeconds)

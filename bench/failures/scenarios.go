@@ -3,8 +3,10 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"syscall"
 	"time"
 
@@ -34,9 +36,15 @@ type scenario struct {
 	isSlowness      bool
 	interceptsSyncs bool
 	inject          func(*trial, context.Context) error
+	// An element of outageScenarios has one of these instead of inject.
+	fault    condition
+	overload *overloadCallers
 }
 
-var scenarios = []scenario{
+var scenarios = slices.Concat(latencyScenarios, outageScenarios)
+
+// latencyScenarios are judged by the failures and latencies of the transactions.
+var latencyScenarios = []scenario{
 	{name: "kill", targetCount: 1, limitMs: 1000, duration: faultDuration, inject: (*trial).killTarget},
 	{name: "pause", targetCount: 1, limitMs: 1000, duration: faultDuration, inject: (*trial).pauseTarget},
 	{name: "isolate", targetCount: 1, limitMs: 1000, duration: faultDuration, inject: (*trial).isolateTarget},
@@ -59,18 +67,18 @@ func (t *trial) killTarget(ctx context.Context) error {
 }
 
 func (t *trial) pauseTarget(ctx context.Context) error {
-	if err := t.target.process.Signal(syscall.SIGSTOP); err != nil {
+	if err := t.target.sendSignal(syscall.SIGSTOP); err != nil {
 		return err
 	}
-	return t.measureCatchUp(ctx, func() error { return t.target.process.Signal(syscall.SIGCONT) })
+	return t.measureCatchUp(ctx, func() error { return t.target.sendSignal(syscall.SIGCONT) })
 }
 
 func (t *trial) killAndPauseTargets(ctx context.Context) error {
-	if err := errors.Join(t.secondTarget.process.Signal(syscall.SIGSTOP), t.target.stopProcess(syscall.SIGKILL)); err != nil {
+	if err := errors.Join(t.secondTarget.sendSignal(syscall.SIGSTOP), t.target.stopProcess(syscall.SIGKILL)); err != nil {
 		return err
 	}
 	return t.measureCatchUp(ctx, func() error {
-		return errors.Join(t.secondTarget.process.Signal(syscall.SIGCONT), t.target.startProcess())
+		return errors.Join(t.secondTarget.sendSignal(syscall.SIGCONT), t.target.startProcess())
 	})
 }
 
@@ -98,7 +106,7 @@ func (t *trial) measureCatchUp(ctx context.Context, endFault func() error) error
 }
 
 func (t *trial) delayNetwork(ctx context.Context) error {
-	endFault, err := delayHost(t.target.index)
+	endFault, err := delayHosts([]*server{t.target}, addedDelayTable)
 	if err != nil {
 		return err
 	}
@@ -117,9 +125,7 @@ func (t *trial) stutterTarget(ctx context.Context) (err error) {
 	signals := lifetime.NewGroup()
 	signals.Start(func(ctx context.Context) {
 		for err == nil && lifetime.Sleep(ctx, stutterInterval) {
-			err = t.target.process.Signal(syscall.SIGSTOP)
-			time.Sleep(stutterInterval)
-			err = errors.Join(err, t.target.process.Signal(syscall.SIGCONT))
+			err = t.target.pauseBriefly(stutterInterval)
 		}
 	})
 	t.measureDetection(ctx)
@@ -164,7 +170,7 @@ func (t *trial) restartEach(ctx context.Context) error {
 
 func (t *trial) upgradeEach(ctx context.Context) error {
 	for _, node := range t.cluster.servers {
-		node.binary = t.nextBinary
+		node.binary = cmp.Or(t.settings.nextBinary, t.settings.binary)
 	}
 	if err := t.restartEach(ctx); err != nil {
 		return err

@@ -9,8 +9,10 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"sync"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -28,8 +30,11 @@ type server struct {
 	interceptsSyncs bool
 	isSyncDelayed   atomic.Bool
 
-	process *os.Process
-	exited  chan struct{}
+	// signalMutex orders pauseBriefly with the faults, which may replace the process or leave it stopped.
+	signalMutex sync.Mutex
+	isFaulted   bool
+	process     *os.Process
+	exited      chan struct{}
 }
 
 // assignCores gives the node an equal share of the cores, so that its catch-up takes none from the others. The
@@ -75,13 +80,61 @@ func (s *server) startProcess() error {
 	if err := <-started; err != nil {
 		return fmt.Errorf("start %s at %s: %w", s.binary, s.endpoint, err)
 	}
-	s.process, s.exited = command.Process, exited
+	s.signalMutex.Lock()
+	defer s.signalMutex.Unlock()
+	s.process, s.exited, s.isFaulted = command.Process, exited, false
 	return nil
+}
+
+// sendSignal begins a fault, or ends it with SIGCONT.
+func (s *server) sendSignal(signal os.Signal) error {
+	s.signalMutex.Lock()
+	defer s.signalMutex.Unlock()
+	s.isFaulted = signal != syscall.SIGCONT
+	return s.process.Signal(signal)
+}
+
+// pauseBriefly stops the process for duration. It sends no signal during a fault.
+func (s *server) pauseBriefly(duration time.Duration) error {
+	signalUnlessFaulted := func(signal os.Signal) error {
+		s.signalMutex.Lock()
+		defer s.signalMutex.Unlock()
+		if s.isFaulted {
+			return nil
+		}
+		return s.process.Signal(signal)
+	}
+	err := signalUnlessFaulted(syscall.SIGSTOP)
+	time.Sleep(duration)
+	return errors.Join(err, signalUnlessFaulted(syscall.SIGCONT))
+}
+
+func signalServers(nodes []*server, signal os.Signal) (err error) {
+	for _, node := range nodes {
+		err = errors.Join(err, node.sendSignal(signal))
+	}
+	return err
+}
+
+func killServers(nodes []*server) (err error) {
+	// All stop first, so that none observes the exit of another.
+	_ = signalServers(nodes, syscall.SIGSTOP) // stopProcess reports the same errors.
+	for _, node := range nodes {
+		err = errors.Join(err, node.stopProcess(syscall.SIGKILL))
+	}
+	return err
+}
+
+func startServers(nodes []*server) (err error) {
+	for _, node := range nodes {
+		err = errors.Join(err, node.startProcess())
+	}
+	return err
 }
 
 // stopProcess waits for the exit. It fails if the process had already exited.
 func (s *server) stopProcess(signal os.Signal) error {
-	err := s.process.Signal(signal)
+	err := s.sendSignal(signal)
 	if errors.Is(err, os.ErrProcessDone) {
 		return fmt.Errorf("the node at %s exited by itself; its log is %s", s.endpoint, s.logFile.Name())
 	} else if err == nil {

@@ -23,10 +23,13 @@ const (
 
 // trial is one scenario at one target, under its own audited run of the workload.
 type trial struct {
-	cluster    *cluster
-	scenario   *scenario
-	load       workload.RunOptions
-	nextBinary string
+	cluster  *cluster
+	scenario *scenario
+	load     workload.RunOptions
+	settings *settings
+	// These are set before each trial.
+	leader *server
+	voters []*server
 	// These are set as far as scenario.targetCount requires.
 	target, secondTarget *server
 	result               result
@@ -50,13 +53,18 @@ func (t *trial) prepareCluster(ctx context.Context) (isApplicable bool, err erro
 			return false, err
 		}
 	}
+	t.voters = slices.Concat(t.cluster.listServers(status, "leader"), t.cluster.listServers(status, "follower"))
+	t.leader = t.voters[0]
 	candidates := t.cluster.listServers(status, t.result.Role)
 	padded := slices.Concat(candidates, []*server{nil, nil})
-	t.cluster.hadSlowNode, t.target, t.secondTarget = t.scenario.isSlowness, padded[0], padded[1]
+	t.cluster.hadSlowNode, t.target, t.secondTarget = t.scenario.isSlowness || t.scenario.inject == nil, padded[0], padded[1]
 	return len(candidates) >= t.scenario.targetCount, nil
 }
 
 func (t *trial) runLoad(ctx context.Context) error {
+	if t.scenario.inject == nil {
+		return t.runOutage(ctx)
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	duration := t.scenario.duration + t.scenario.durationPerNode*time.Duration(len(t.cluster.servers))

@@ -16,12 +16,13 @@ type IndexWaitReport struct {
 	HalfSeconds   float64 `json:"half_seconds"`
 	NinetySeconds float64 `json:"ninety_seconds"`
 	LastSeconds   float64 `json:"last_seconds"`
-	// RebalancedSeconds is the time at which the placement was known to be stable.
-	RebalancedSeconds float64 `json:"rebalanced_seconds"`
+	// RebalancedSeconds is the time at which the placement was known to be stable, or nil if it was not within its timeout.
+	RebalancedSeconds *float64 `json:"rebalanced_seconds"`
 }
 
-// WaitForIndexes returns once the indexes cover every earlier commit, and their placement has stopped changing.
-func WaitForIndexes(ctx context.Context, backend Backend) (*IndexWaitReport, error) {
+// WaitForIndexes returns once the indexes cover every earlier commit, and their placement has stopped
+// changing or rebalanceTimeout has passed.
+func WaitForIndexes(ctx context.Context, backend Backend, rebalanceTimeout time.Duration) (*IndexWaitReport, error) {
 	source, hasPartitions := backend.(PartitionSource)
 	if !hasPartitions {
 		return nil, errors.New("the store has no index partitions")
@@ -42,9 +43,14 @@ func WaitForIndexes(ctx context.Context, backend Backend) (*IndexWaitReport, err
 	if err != nil {
 		return nil, fmt.Errorf("wait for the indexes to catch up: %w", err)
 	}
-	err = waitForRebalancing(ctx, backend)
-	report.RebalancedSeconds = time.Since(startTime).Seconds()
-	return report, err
+	rebalanceCtx, cancel := context.WithTimeout(ctx, rebalanceTimeout)
+	defer cancel()
+	if err := waitForRebalancing(rebalanceCtx, backend); err == nil {
+		report.RebalancedSeconds = new(time.Since(startTime).Seconds())
+	} else if ctx.Err() != nil || rebalanceCtx.Err() == nil {
+		return nil, err
+	}
+	return report, nil
 }
 
 func (r *IndexWaitReport) addSample(partitions []PartitionStatus, version uint64, elapsedSeconds float64) {

@@ -3,6 +3,7 @@ package command
 import (
 	"fmt"
 	"io"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -50,21 +51,24 @@ func printLoadReport(output io.Writer, report *workload.LoadReport) {
 }
 
 func (i *invocation) newWaitCommand() *cobra.Command {
-	return &cobra.Command{
+	var rebalanceTimeout time.Duration
+	command := &cobra.Command{
 		Use:   "wait",
 		Short: "Wait until the indexes cover every earlier commit and are rebalanced",
 		Args:  cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			return i.runWithBackend(command.Context(), nil, func(backend workload.Backend) error {
-				report, err := workload.WaitForIndexes(command.Context(), backend)
+				report, err := workload.WaitForIndexes(command.Context(), backend, rebalanceTimeout)
 				if err != nil {
 					return err
 				}
 				return i.printResult(report, true, func(output io.Writer) {
-					fmt.Fprintf(output, "half of %d partitions had caught up after %.0f s, 90%% after %.0f s and all after %.0f s; rebalanced after %.0f s\n",
-						report.PartitionCount, report.HalfSeconds, report.NinetySeconds, report.LastSeconds, report.RebalancedSeconds)
+					fmt.Fprintf(output, "half of %d partitions had caught up after %.0f s, 90%% after %.0f s and all after %.0f s; rebalanced after %s\n",
+						report.PartitionCount, report.HalfSeconds, report.NinetySeconds, report.LastSeconds, formatOptional("%.0f s", report.RebalancedSeconds))
 				})
 			})
 		},
 	}
+	command.Flags().DurationVar(&rebalanceTimeout, "rebalance-timeout", time.Minute, "longest wait for the rebalancing, after the indexes have caught up")
+	return command
 }
