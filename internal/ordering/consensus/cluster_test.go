@@ -31,7 +31,9 @@ type member struct {
 	registry *prometheus.Registry
 	// While isStalled is set, writes to the log block. While isFailing is set, its syncs fail.
 	isStalled, isFailing atomic.Bool
-	syncDelay, readDelay time.Duration
+	isPaused, isCutOff   atomic.Bool
+	readDelay            time.Duration
+	syncDelay            atomic.Int64
 	fatalError           atomic.Pointer[error]
 	wallClockOffset      atomic.Int64
 	// onLog, if set, is called for each log line.
@@ -58,7 +60,7 @@ func (m *member) injectFault(op errorfs.Op) error {
 	if op.Kind != errorfs.OpFileSyncData && op.Kind != errorfs.OpFileSync {
 		return nil
 	}
-	if time.Sleep(m.syncDelay); m.isFailing.Load() {
+	if time.Sleep(time.Duration(m.syncDelay.Load())); m.isFailing.Load() {
 		return errorfs.ErrInjected
 	}
 	return nil
@@ -125,7 +127,8 @@ func runCluster(t *testing.T, voterCount, nodeCount uint64, test func(t *testing
 }
 
 func (c *cluster) openMember(id uint64, isFirstStart bool) error {
-	m := &member{registry: prometheus.NewRegistry(), syncDelay: c.syncDelay, readDelay: c.readDelay}
+	m := &member{registry: prometheus.NewRegistry(), readDelay: c.readDelay}
+	m.syncDelay.Store(int64(c.syncDelay))
 	env := c.RestartNode(id, errorfs.Wrap(c.disks[id], errorfs.InjectorFunc(m.injectFault)))
 	env.Metrics, env.Logger = m.registry, slog.New(slog.NewTextHandler(m, nil))
 	env.Clock = func() time.Time { return time.Now().Add(time.Duration(m.wallClockOffset.Load())) }

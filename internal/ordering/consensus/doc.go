@@ -3,7 +3,7 @@
 // One mutex guards the Raft state, and no I/O or logging runs under it. A proposer, a connection's reader or the
 // ticker takes the mutex, steps Raft (ready.go) and then sends the resulting messages itself
 // (outbox.go). Only disk writes (writer.go), the state machine (apply.go) and reads of uncached
-// entries (messages.go) run on other goroutines.
+// entries (messages.go) run on other goroutines. The timeouts of elections are in electiontimer.go.
 //
 // Invariants:
 //   - An append or a vote is acknowledged only after it is synced. A committed entry may be applied

@@ -70,7 +70,7 @@ func (n *Node) reconcileDormancy() bool {
 		p := n.getPeer(id)
 		isDue := id != n.config.NodeID && p.reachableTicks == 0 && min(p.unresponsiveTicks, n.leadership.elapsedTicks) >= dormancyTicks
 		if slices.Contains(n.configuration.DormantVoters, id) {
-			isDue = p.unresponsiveTicks < electionTicks || !n.isDormant(id)
+			isDue = p.unresponsiveTicks < minSilenceTicks || !n.isDormant(id)
 		}
 		if isDue {
 			n.proposeMembershipChange(raftpb.ConfChangeUpdateNode, id)

@@ -31,6 +31,8 @@ type leadership struct {
 	deferral            deferral
 	// elapsedTicks is the age of the leadership.
 	elapsedTicks int
+	// transferTicks is the age of the running transfer.
+	transferTicks int
 	// announcedTicks is the age by which heartbeats have carried the commit of the latest end of a dormancy.
 	announcedTicks int
 	// slowTransferDelayTicks counts down to the next attempt of transferIfSlow.
@@ -54,14 +56,14 @@ type heldVote struct {
 // follower is the leader's view of another member.
 type follower struct {
 	id, matchIndex uint64
-	// isLive means that the follower sent a message within the election timeout.
-	isLive bool
+	isLive         bool
 }
 
 func (n *Node) startLeadership() {
 	ctx, cancel := context.WithCancel(n.group.GetContext())
 	lastIndex := n.log.GetLastIndex()
 	n.leadership = &leadership{term: n.log.State.Term, firstIndex: lastIndex, previousCommitIndex: lastIndex, ctx: ctx, cancel: cancel}
+	n.timer.recordLeader(n.log.State.Term)
 	n.heldLog.addRecord(slog.LevelInfo, "became the Raft leader", "term", n.log.State.Term, "index", lastIndex)
 }
 
@@ -77,7 +79,7 @@ func (n *Node) endLeadership() {
 // canCampaign reports whether the node is fit to lead. A log that ends below the applied index lacks
 // committed entries.
 func (n *Node) canCampaign() bool {
-	return n.recovery.isComplete() && !n.writes.isStalled() && n.log.GetLastIndex() >= n.appliedIndex.Load() && !n.isDormant(n.config.NodeID)
+	return n.recovery.isComplete() && !n.isDiskStalled() && n.log.GetLastIndex() >= n.appliedIndex.Load() && !n.isDormant(n.config.NodeID)
 }
 
 // CanLead reports whether the node would accept a transfer of the leadership.
@@ -91,21 +93,23 @@ func (n *Node) CanLead() (canLead bool) {
 func (n *Node) campaignEagerly() {
 	voters := n.configuration.Voters
 	isEager := voters[0] == n.config.NodeID && (len(voters) == 1 || n.log.State.Term == 1) || n.advanceEarlyElection()
-	isWaiting := n.role == raft.StateCandidate || n.role == raft.StatePreCandidate && n.writes.isWriting
+	isWaiting := n.role == raft.StateCandidate || n.role == raft.StatePreCandidate && n.writes.isWriting || n.timer.yieldTicks > 0
 	if isEager && !isWaiting && n.leaderID == 0 && n.canCampaign() {
 		_ = n.raft.Campaign()
 	}
 }
 
-// shouldYieldTo reports whether a pre-vote request comes from a simultaneous pre-candidate with a more
-// recent log, or with an equal log and a lower id. Both would otherwise become candidates of one term
-// and split the vote.
-func (n *Node) shouldYieldTo(request *raftpb.Message) bool {
-	if n.role != raft.StatePreCandidate || request.GetTerm() != n.log.State.Term+1 {
-		return false
+// yieldToPreCandidate takes a pre-vote request. The node leaves the next term to a sender with a more recent log, or with an equal
+// one unless the node is a pre-candidate with a lower id. Both would otherwise become candidates of one term and split the vote.
+func (n *Node) yieldToPreCandidate(request *raftpb.Message) {
+	if n.leaderID != 0 || request.GetTerm() != n.log.State.Term+1 {
+		return
 	}
-	own, other := n.getOwnPosition(), LogPosition{request.GetLogTerm(), request.GetIndex()}
-	return own.IsBefore(other) || own == other && request.GetFrom() < n.config.NodeID
+	own, other, isPreCandidate := n.getOwnPosition(), LogPosition{request.GetLogTerm(), request.GetIndex()}, n.role == raft.StatePreCandidate
+	if own.IsBefore(other) || own == other && (!isPreCandidate || request.GetFrom() < n.config.NodeID) {
+		n.isYielding = isPreCandidate
+		n.timer.yieldTo(request.GetTerm())
+	}
 }
 
 // stepOwnResponse gives Raft the node's vote for itself, or its acknowledgement of its own entries.
@@ -144,7 +148,9 @@ func (n *Node) holdVote(message *raftpb.Message) bool {
 // confirmVotes counts votes if none of their voters has restarted since. If one has, the election
 // times out.
 func (n *Node) confirmVotes(ctx context.Context, votes map[uint64]heldVote) {
-	answers := n.queryPeers(ctx, slices.Collect(maps.Keys(votes)), &consensuspb.QueryRequest{}, func(answerSet) bool { return false })
+	ctx, cancel := context.WithTimeout(ctx, time.Duration(maxBackoffTicks)*tickInterval)
+	defer cancel()
+	answers := n.collectAnswers(ctx, slices.Collect(maps.Keys(votes)), &consensuspb.QueryRequest{}, func(answerSet) bool { return false })
 	for id, vote := range votes {
 		if answers[id].GetIncarnation() != vote.incarnation {
 			return
@@ -157,6 +163,9 @@ func (n *Node) confirmVotes(ctx context.Context, votes map[uint64]heldVote) {
 	})
 }
 
+// isLive reports whether p has sent a message within the timeout.
+func (n *Node) isLive(p *peer) bool { return p.silentTicks < n.timer.getSilenceTicks() }
+
 // listFollowers returns the other members, or nil unless the node is the leader.
 func (n *Node) listFollowers() []follower {
 	if n.leadership == nil {
@@ -165,7 +174,7 @@ func (n *Node) listFollowers() []follower {
 	var followers []follower
 	n.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
 		if id != n.config.NodeID {
-			followers = append(followers, follower{id, progress.Match, n.getPeer(id).silentTicks < electionTicks})
+			followers = append(followers, follower{id, progress.Match, n.isLive(n.getPeer(id))})
 		}
 	})
 	return followers
@@ -210,7 +219,7 @@ func (n *Node) startTransfer(minIndex uint64) bool {
 
 // leaveIfStalled transfers leadership if the disk is stalled and another voter's disk is ahead.
 func (n *Node) leaveIfStalled() {
-	if n.writes.isStalled() {
+	if n.isDiskStalled() {
 		n.startTransfer(n.log.GetSyncedIndex() + 1)
 	}
 }
@@ -245,7 +254,7 @@ func (n *Node) TransferLeadership(ctx context.Context) error {
 // TransferLeadershipTo starts a transfer to the voter id, if the node leads and that voter is live.
 func (n *Node) TransferLeadershipTo(id uint64) {
 	n.runLocked(func() {
-		if n.leadership != nil && n.isVoter(id) && n.getPeer(id).silentTicks < electionTicks {
+		if n.leadership != nil && n.isVoter(id) && n.isLive(n.getPeer(id)) {
 			n.raft.TransferLeader(id)
 		}
 	})

@@ -21,3 +21,13 @@ func (n *Node) WaitUntilUnlocked() bool {
 	}
 	return false
 }
+
+// SetTickerPaused stops or resumes the ticks, as a pause of the process does.
+func (n *Node) SetTickerPaused(isPaused bool) {
+	if isPaused {
+		n.ticks.ticker.Stop()
+		return
+	}
+	n.ticks.ticker.Reset(tickInterval)
+	n.runLocked(n.advanceTick)
+}

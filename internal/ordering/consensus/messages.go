@@ -58,7 +58,7 @@ type messageKey struct {
 func (n *Node) getPeer(id uint64) *peer {
 	p := n.peers[id]
 	if p == nil {
-		p = &peer{silentTicks: electionTicks, unresponsiveTicks: electionTicks}
+		p = &peer{silentTicks: maxSilenceTicks, unresponsiveTicks: maxSilenceTicks}
 		n.peers[id] = p
 	}
 	return p
@@ -242,6 +242,9 @@ func (n *Node) handleMessage(encoded *consensuspb.RaftMessage) {
 			p.unresponsiveTicks = 0
 		}
 		if n.recovery.isAdmitted && n.filterMessage(message) {
+			if messageType := message.GetType(); (messageType == raftpb.MsgApp || messageType == raftpb.MsgHeartbeat) && message.GetTerm() >= n.log.State.Term {
+				n.timer.recordLeader(message.GetTerm())
+			}
 			n.writes.mayDefer = encoded.IsDeferred
 			n.stepRaft(message)
 		}
@@ -281,12 +284,12 @@ func (n *Node) filterMessage(message *raftpb.Message) bool {
 			return true
 		}
 		isAllowed := n.recovery.allowsVote(message.GetTerm(), LogPosition{message.GetLogTerm(), message.GetIndex()})
-		if isAllowed && message.GetType() == raftpb.MsgPreVote && n.shouldYieldTo(message) {
-			n.isYielding = true
+		if isAllowed && message.GetType() == raftpb.MsgPreVote {
+			n.yieldToPreCandidate(message)
 		}
 		return isAllowed
 	case raftpb.MsgPreVoteResp:
-		return message.GetReject() || n.canCampaign() && !n.isYielding
+		return message.GetReject() || n.canCampaign() && !n.isYielding && n.timer.yieldTicks == 0
 	case raftpb.MsgTimeoutNow:
 		return n.canCampaign()
 	case raftpb.MsgVoteResp:

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -27,10 +28,8 @@ const (
 	// MaxProposalBytes bounds the data of one proposal.
 	MaxProposalBytes = logstore.MaxEntryBytes
 
-	// Timeouts are counted in ticks. A starved process drops ticks, so its own pause does not expire them.
-	tickInterval = 30 * time.Millisecond
-	// A follower campaigns after between one and two times electionTicks without a leader.
-	electionTicks  = 10
+	// Timeouts are counted in ticks (ticker.go), and adapt to measured delays (electiontimer.go).
+	tickInterval   = 30 * time.Millisecond
 	heartbeatTicks = 2
 
 	maxMessageBytes     = 1 << 20
@@ -146,13 +145,15 @@ type Node struct {
 	proposals  map[uint64]*proposal
 	// readRoundCount numbers the read rounds of all terms, because Raft may answer an earlier term's.
 	readRoundCount uint64
-	// isYielding drops granted pre-votes until the next tick. See shouldYieldTo.
+	// isYielding drops granted pre-votes until the next tick. See yieldToPreCandidate.
 	isYielding    bool
 	peers         map[uint64]*peer
 	writes        writeQueue
 	outbox        outbox
 	heldLog       heldLog
 	election      election
+	ticks         ticks
+	timer         electionTimer
 	earlyElection earlyElection
 	handovers     handoverBudget
 	recovery      recovery
@@ -206,7 +207,7 @@ func Open(config Config) (*Node, error) {
 		machineLock: make(chan struct{}, 1), storedCommit: store.Commit, isCheckpointMissing: store.IsCheckpointMissing,
 		applySignal: lifetime.NewSignal(), writeSignal: lifetime.NewSignal(), notifySignal: lifetime.NewSignal(),
 		configuration: store.Log.GetConfiguration(store.Log.State.Commit),
-		proposals:     map[uint64]*proposal{}, peers: map[uint64]*peer{}, writes: newWriteQueue(),
+		proposals:     map[uint64]*proposal{}, peers: map[uint64]*peer{}, writes: newWriteQueue(), timer: electionTimer{jitter: rand.Float64()},
 	}
 	n.awaitsPatches = (len(store.Holes) > 0 || store.IsCheckpointMissing) && !config.Patches.IsExhausted
 	n.activeAt.Store(new(config.Clock.ReadInstant()))
@@ -229,6 +230,7 @@ func Open(config Config) (*Node, error) {
 	n.applySignal.Send()
 	n.group.Start(n.runWriter)
 	n.group.Start(n.runApplier)
+	n.ticks.ticker = time.NewTicker(tickInterval)
 	n.group.Start(n.runTicker)
 	n.group.StartPeriodic(compactionInterval, n.compactLog)
 	n.group.StartPeriodic(clockSampleInterval, n.samplePeerClocks)
@@ -237,7 +239,7 @@ func Open(config Config) (*Node, error) {
 
 func newRaftConfig(id uint64, raftLog *logstore.Log, log *heldLog) *raft.Config {
 	return &raft.Config{
-		ID: id, Storage: raftLog, Applied: raftLog.State.Commit, ElectionTick: electionTicks, HeartbeatTick: heartbeatTicks,
+		ID: id, Storage: raftLog, Applied: raftLog.State.Commit, ElectionTick: math.MaxInt32 / 2, HeartbeatTick: heartbeatTicks,
 		AsyncStorageWrites: true, PreVote: true, CheckQuorum: true, DisableProposalForwarding: true, StepDownOnRemoval: true,
 		MaxSizePerMsg: maxMessageBytes, MaxCommittedSizePerReady: maxBacklogBytes,
 		MaxInflightMsgs: maxInflightMessages, MaxInflightBytes: maxInflightBytes,
@@ -307,55 +309,6 @@ func (n *Node) fail(err error) {
 	if !n.isStopped {
 		n.stop()
 		n.group.Start(func(context.Context) { n.config.OnFatal(fmt.Errorf("consensus: %w", err)) })
-	}
-}
-
-func (n *Node) runTicker(ctx context.Context) {
-	ticker := time.NewTicker(tickInterval)
-	defer ticker.Stop()
-	for {
-		select {
-		case <-ticker.C:
-			n.runLocked(n.advanceTick)
-		case <-n.notifySignal:
-			n.runLocked(n.sendNotifications)
-		case <-ctx.Done():
-			return
-		}
-	}
-}
-
-func (n *Node) advanceTick() {
-	n.isYielding = false
-	n.sendNotifications()
-	for _, p := range n.peers {
-		p.lastSent = messageKey{}
-		p.silentTicks++
-		p.unresponsiveTicks++
-		p.reachableTicks = max(0, p.reachableTicks-1)
-	}
-	if n.writes.isWriting {
-		n.writes.elapsedTicks++
-	}
-	if !n.recovery.isAdmitted {
-		return
-	}
-	n.abortIncomingSnapshot(n.log.State.Term)
-	n.raft.Tick()
-	n.processReady()
-	n.handovers.advanceTick(n.leaderID, n.config.View.GetState().IsSlow(n.leaderID))
-	if n.leadership != nil {
-		n.leadership.elapsedTicks++
-		n.updateFanOut()
-		n.leaveIfStalled()
-		n.transferIfSlow()
-		n.reconcileMembership()
-		return
-	}
-	n.campaignEagerly()
-	// Raft never expires the leader of a node that cannot campaign.
-	if n.leaderID != 0 && n.getPeer(n.leaderID).silentTicks > 2*electionTicks {
-		_ = n.raft.ForgetLeader()
 	}
 }
 

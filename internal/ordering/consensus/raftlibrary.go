@@ -9,7 +9,7 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 )
 
-// The Raft library documents ApplyConfChange only for committed entries. The two functions here call it without one.
+// The Raft library documents ApplyConfChange only for committed entries. resetRaftProgress and removeRaftMember call it without one.
 // raftlibrary_test.go pins each effect that they rely on, so that an upgrade of the library cannot change one unnoticed.
 
 // absentVoterID is the id of no node. It is the highest id that Raft does not reserve.
@@ -39,6 +39,15 @@ func resetRaftProgress(leader *raft.RawNode, id uint64) {
 func removeRaftMember(node *raft.RawNode, id uint64) {
 	node.ApplyConfChange(&raftpb.ConfChange{Type: raftpb.ConfChangeRemoveNode.Enum(), NodeId: &id})
 }
+
+// checkRaftQuorum makes leader step down unless a quorum has answered since the last call. The library's own election
+// timeout, which would do this and abort transfers, cannot change, and is therefore set to a year.
+func checkRaftQuorum(leader *raft.RawNode) {
+	_ = leader.Step(&raftpb.Message{Type: raftpb.MsgCheckQuorum.Enum(), From: new(raft.LocalAppendThread)})
+}
+
+// abortRaftTransfer makes leader accept proposals again.
+func abortRaftTransfer(leader *raft.RawNode) { leader.TransferLeader(leader.BasicStatus().ID) }
 
 // raftLogger logs the library's warnings and errors. It drops the lower levels, which have a line for each vote.
 type raftLogger struct{ log *heldLog }

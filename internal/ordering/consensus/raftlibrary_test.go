@@ -153,9 +153,8 @@ func TestRemovedRaftMemberStaysOutsideTheQuorum(t *testing.T) {
 
 func TestRaftLibraryWarningsAreLogged(t *testing.T) {
 	l := newRawLeader(t, 3)
-	for range 2 * electionTicks {
-		l.Tick()
-	}
+	checkRaftQuorum(l.RawNode)
+	checkRaftQuorum(l.RawNode)
 	if output := fmt.Sprint(l.log); len(l.log) != 1 || !strings.Contains(output, "quorum is not active") {
 		t.Errorf("the log is %q, expected one warning about the lost quorum", output)
 	}

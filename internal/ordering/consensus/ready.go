@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"math/rand/v2"
 	"slices"
 
 	"go.etcd.io/raft/v3"
@@ -33,6 +34,9 @@ func (n *Node) handleReady(ready raft.Ready) error {
 	}
 	if n.role == raft.StateLeader && n.leadership == nil {
 		n.startLeadership()
+	}
+	if state := n.log.State; n.leaderID == 0 && (state.Term != previousState.Term || state.Vote != previousState.Vote) {
+		n.timer.recordElection(state.Vote != 0, rand.Float64())
 	}
 	for _, readState := range ready.ReadStates {
 		n.confirmRead(readState)

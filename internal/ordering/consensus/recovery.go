@@ -16,7 +16,7 @@ import (
 
 const (
 	queryTimeout = time.Second
-	// confirmationTimeout is how long a leader waits for a quorum before it answers unconfirmed.
+	// confirmationTimeout is how long a leader waits for a quorum, beyond the usual round trip, before it answers unconfirmed.
 	confirmationTimeout = 250 * time.Millisecond
 	minQueryInterval    = 10 * time.Millisecond
 	maxQueryInterval    = 250 * time.Millisecond
@@ -185,7 +185,7 @@ func (n *Node) runQueryRound(ctx context.Context) {
 func (n *Node) listQueryTargets() []uint64 {
 	ids := slices.Concat(n.recovery.answers.listRequiredVoters(), n.recovery.repairPeers, n.config.View.GetState().Map.GetVoterIDs())
 	for id, p := range n.peers {
-		if p.silentTicks < electionTicks {
+		if n.isLive(p) {
 			ids = append(ids, id)
 		}
 	}
@@ -193,10 +193,17 @@ func (n *Node) listQueryTargets() []uint64 {
 	return slices.DeleteFunc(slices.Compact(ids), func(id uint64) bool { return id == n.config.NodeID })
 }
 
-// queryPeers asks the peers concurrently, and returns once all have answered or failed, or once
-// isEnough returns true for the answers so far.
+// queryPeers is collectAnswers within queryTimeout.
 func (n *Node) queryPeers(ctx context.Context, ids []uint64, request *consensuspb.QueryRequest, isEnough func(answerSet) bool) answerSet {
 	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+	defer cancel()
+	return n.collectAnswers(ctx, ids, request, isEnough)
+}
+
+// collectAnswers asks the peers concurrently, and returns once all have answered or failed, or once
+// isEnough returns true for the answers so far.
+func (n *Node) collectAnswers(ctx context.Context, ids []uint64, request *consensuspb.QueryRequest, isEnough func(answerSet) bool) answerSet {
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	answers := answerSet{}
 	var mutex sync.Mutex
@@ -237,16 +244,18 @@ func (n *Node) handleQuery(ctx context.Context, request *consensuspb.QueryReques
 	}
 	var answer *consensuspb.QueryResponse
 	var round *readRound
+	timeout := confirmationTimeout
 	isRunning := n.runLocked(func() {
 		if answer = n.describeState(); request.ShouldConfirmLeadership && n.leadership != nil {
 			round, _ = n.joinReadRound(true)
+			timeout = min(timeout+time.Duration(n.timer.roundTrips.getRecurring())*tickInterval, queryTimeout/2)
 		}
 	})
 	if !isRunning {
 		return nil, errStopped
 	}
 	if round != nil {
-		ctx, cancel := context.WithTimeout(ctx, confirmationTimeout)
+		ctx, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
 		select {
 		case <-round.confirmed:

@@ -48,8 +48,15 @@ func (n *Node) compareClocks(p *peer, incarnation, uptimeMs uint64) {
 func (n *Node) samplePeerClocks(ctx context.Context) {
 	startTime := time.Now()
 	ids := slices.DeleteFunc(slices.Clone(n.GetStatus().Voters), func(id uint64) bool { return id == n.config.NodeID })
-	answers := n.queryPeers(ctx, ids, &consensuspb.QueryRequest{}, func(answerSet) bool { return false })
+	var quorumRoundTrip time.Duration
+	answers := n.queryPeers(ctx, ids, &consensuspb.QueryRequest{}, func(answers answerSet) bool {
+		if len(answers) == (len(ids)+1)/2 {
+			quorumRoundTrip = time.Since(startTime)
+		}
+		return false
+	})
 	n.runLocked(func() {
+		n.timer.roundTrips.addSample(convertToTicks(quorumRoundTrip))
 		n.recordReachableVoters(answers)
 		for id, answer := range answers {
 			p := n.getPeer(id)

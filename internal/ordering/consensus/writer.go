@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// stallTicks is the duration of one write at which the disk counts as stalled.
-	stallTicks = int(2 * time.Second / tickInterval)
+	// minStallTicks is the least duration of one write at which the disk counts as stalled.
+	minStallTicks = int(2 * time.Second / tickInterval)
 	// maxQueuedResponses bounds the responses that wait for a stalled disk. Raft tolerates their loss.
 	maxQueuedResponses = 1 << 16
 
@@ -50,7 +50,9 @@ func (q *writeQueue) endDeferral() {
 	}
 }
 
-func (q *writeQueue) isStalled() bool { return q.isWriting && q.elapsedTicks >= stallTicks }
+func (n *Node) isDiskStalled() bool {
+	return n.writes.isWriting && n.writes.elapsedTicks >= n.timer.getStallTicks()
+}
 
 func (n *Node) queueWrite(write logstore.Write) {
 	queue := &n.writes
@@ -110,6 +112,7 @@ func (n *Node) runWriter(ctx context.Context) {
 		queue.isWriting, queue.elapsedTicks = len(batch.Writes) > 0, 0
 	}
 	finishBatch := func() {
+		n.timer.syncs.addSample(n.writes.elapsedTicks)
 		n.log.MarkSynced(&batch)
 		for _, response := range responses {
 			n.sendMessage(response)
