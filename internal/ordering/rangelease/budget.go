@@ -1,18 +1,16 @@
 package rangelease
 
-// Appends wait for the queue, and comparing all leases with each other takes quadratic time. So the work between
+// Grants wait for the queue, and comparing all leases with each other takes quadratic time. So the work between
 // two returns of Advance is limited. A step is one binary search in the ranges of a lease, of under 100 ns.
 const (
 	maxOwnerStepCount = 1 << 18
 	maxTotalStepCount = 3 * maxOwnerStepCount
-	// maxRecordStepCount is for all calls of AdmitRecord.
-	maxRecordStepCount = 1 << 18
 )
 
 // stepBudget counts the steps since the last Advance. A scan of the queue that has begun may exceed the limits.
 type stepBudget struct {
-	totalStepCount, recordStepCount int
-	stepCountsByOwner               map[string]int
+	totalStepCount    int
+	stepCountsByOwner map[string]int
 }
 
 // runScan calls scan and charges its steps to owner, or returns false if owner has no steps left.
@@ -35,6 +33,6 @@ func (b *stepBudget) hasConflict(own, other *lease) bool {
 }
 
 func (b *stepBudget) resetCounts() {
-	b.totalStepCount, b.recordStepCount = 0, 0
+	b.totalStepCount = 0
 	clear(b.stepCountsByOwner)
 }

@@ -78,11 +78,13 @@ func TestRecordThatIsCostlyToCheckGetsALease(t *testing.T) {
 	queue.Advance(now)
 	queue.EndLease(formerID, now)
 	writeKeys := slices.Values(slices.Repeat([]string{"b"}, 2*maxRecordStepCount/holderCount))
-	if queue.AdmitRecord(0, writeKeys, now) {
+	gate := queue.BuildGate()
+	if gate.AdmitRecord(0, writeKeys) {
 		t.Error("each key of the record was compared with each holder")
 	}
 	queue.AddRequest(Request{ID: recordID, Writes: parseKeys("b"), Term: MaxTerm}, now)
-	if granted := queue.Advance(now).Granted; !slices.Equal(granted, []ID{recordID}) || !queue.AdmitRecord(recordID, writeKeys, now) {
+	granted := queue.Advance(now).Granted
+	if gate = queue.BuildGate(); !slices.Equal(granted, []ID{recordID}) || !gate.AdmitRecord(recordID, writeKeys) {
 		t.Errorf("Advance granted %v, expected that lease %d admits the record", granted, recordID)
 	}
 }

@@ -1,7 +1,6 @@
 package rangelease
 
 import (
-	"iter"
 	"slices"
 	"time"
 
@@ -55,12 +54,6 @@ type Queue struct {
 	budget      stepBudget
 	effects     Effects
 }
-
-// IsEmpty reports whether the queue has no holder and no waiter.
-func (q *Queue) IsEmpty() bool { return len(q.leases) == 0 }
-
-// CountLeases returns the number of holders and waiters.
-func (q *Queue) CountLeases() int { return len(q.leases) }
 
 // HasEnded reports whether the lease id has ended recently.
 func (q *Queue) HasEnded(id ID) bool { return q.leases[id] == nil && q.ended[id%endedSlotCount] == id }
@@ -116,25 +109,6 @@ func (q *Queue) EndLease(id ID, now time.Time) {
 		q.waiters = slices.DeleteFunc(q.waiters, isOwn)
 	}
 	own.isHeld, own.isWaiting, own.blocker = false, false, nil
-}
-
-// AdmitRecord reports whether a record that writes writeKeys may be appended now, which ends its lease id.
-// It retains no key. Beyond maxRecordStepCount, the ranges of former holders block a record too, so it gets a lease.
-func (q *Queue) AdmitRecord(id ID, writeKeys iter.Seq[string], now time.Time) bool {
-	own := q.leases[id]
-	for key := range writeKeys {
-		if !q.protected.Contains(key) || own != nil && !own.isWaiting && own.Writes.Contains(key) {
-			continue
-		}
-		if q.budget.recordStepCount >= maxRecordStepCount || slices.ContainsFunc(q.holders, func(holder *lease) bool {
-			q.budget.recordStepCount++
-			return holder != own && holder.protectsKey(key)
-		}) {
-			return false
-		}
-	}
-	q.EndLease(id, now)
-	return true
 }
 
 // Advance ends the leases that have expired at now, grants those that nothing blocks, and returns the changes since the previous call.

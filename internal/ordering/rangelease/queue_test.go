@@ -32,7 +32,9 @@ func runTranscript(t *testing.T, transcript string) {
 		number, _ := strconv.Atoi(fields[1])
 		switch id := ID(number); fields[0] {
 		case "append":
-			if !queue.AdmitRecord(id, strings.SplitSeq(fields[2], ""), now) {
+			if gate := queue.BuildGate(); gate.AdmitRecord(id, strings.SplitSeq(fields[2], "")) {
+				queue.EndLease(id, now)
+			} else {
 				actual = "blocked"
 			}
 		case "end":

@@ -24,7 +24,7 @@ const (
 	// Leases take the node's memory divided by leaseMemoryDivisor.
 	leaseMemoryDivisor = 8
 	maxLeaseTableBytes = 4096 * leaseBytes
-	// Advancing the queue visits every lease and delays appends, so it pauses for advancePauseFactor times its duration.
+	// Advancing the queue visits every lease, so it pauses for advancePauseFactor times its duration.
 	advancePauseFactor = 7
 )
 
@@ -33,13 +33,20 @@ type leaseTable struct {
 	getVersion func() keyspace.Version
 	memory     admission.Queue
 
-	mutex        sync.Mutex
+	// queueMutex guards the fields through isAdvanceDue.
+	queueMutex   sync.Mutex
 	queue        rangelease.Queue
 	waits        map[rangelease.ID]*leaseWait
 	advanceTimer *time.Timer
 	// Until pauseEndTime, events only set isAdvanceDue.
 	pauseEndTime time.Time
 	isAdvanceDue bool
+
+	// appendMutex guards the fields below. It is taken after queueMutex, and is never held during a scan of the queue.
+	appendMutex sync.Mutex
+	gate        rangelease.Gate
+	// admittedIDs are the leases of admitted records that the queue has not ended yet.
+	admittedIDs []rangelease.ID
 	// appends has a channel for each entry in flight, which is closed at its end.
 	appends []chan struct{}
 	// lastHolderAppend is appendOrder.appended of the latest entry that has ended a lease, or nil.
@@ -67,8 +74,8 @@ func newLeaseTable(memoryBytes int64, getVersion func() keyspace.Version) *lease
 // addRequest returns nil if the principal has no room for the lease, or if a renewal cannot register it.
 func (t *leaseTable) addRequest(message *sequencerpb.LeaseRequest) *leaseWait {
 	request := decodeLeaseRequest(message)
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
+	t.lockQueue()
+	defer t.queueMutex.Unlock()
 	wait := t.waits[request.ID]
 	if message.IsRenewal && (wait != nil || len(request.Protected) == 0 || t.queue.HasEnded(request.ID)) {
 		return wait
@@ -104,66 +111,99 @@ func getLeaseFlow(request *rangelease.Request) admission.Flow {
 }
 
 func (t *leaseTable) hasLease(id rangelease.ID) bool {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
+	t.lockQueue()
+	defer t.queueMutex.Unlock()
 	return t.waits[id] != nil
 }
 
 func (t *leaseTable) renewLease(id rangelease.ID) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
+	t.lockQueue()
+	defer t.queueMutex.Unlock()
 	t.queue.RenewLease(id, time.Now())
 	t.advanceQueue()
 }
 
 // endLease only advances the queue for id 0.
 func (t *leaseTable) endLease(id rangelease.ID) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
+	t.lockQueue()
+	defer t.queueMutex.Unlock()
 	t.queue.EndLease(id, time.Now())
 	t.advanceQueue()
+}
+
+// lockQueue locks queueMutex, and ends the leases of the records that were admitted since.
+func (t *leaseTable) lockQueue() {
+	t.queueMutex.Lock()
+	t.appendMutex.Lock()
+	ids := t.admittedIDs
+	t.admittedIDs = nil
+	t.appendMutex.Unlock()
+	for _, id := range ids {
+		t.queue.EndLease(id, time.Now())
+	}
+	if len(ids) > 0 {
+		t.advanceQueue()
+	}
 }
 
 // beginAppend removes the blocked records from parts. The caller appends the others in order, and calls endAppend once they are applied or lost.
 func (t *leaseTable) beginAppend(parts []*entryPart) (order *appendOrder, endAppend func()) {
 	done := make(chan struct{})
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	order = &appendOrder{predecessor: t.lastHolderAppend}
-	if t.appends = append(t.appends, done); !t.queue.IsEmpty() {
-		leaseCount := t.queue.CountLeases()
-		for _, part := range parts {
+	t.appendMutex.Lock()
+	defer t.appendMutex.Unlock()
+	order, t.appends = &appendOrder{predecessor: t.lastHolderAppend}, append(t.appends, done)
+	previousCount := len(t.admittedIDs)
+	for _, part := range parts {
+		if t.gate.HasHolders() || len(part.order.GetLeaseIds()) > 0 {
 			t.removeBlockedRecords(part)
 		}
-		if t.queue.CountLeases() < leaseCount {
-			order.appended = make(chan struct{})
-			t.lastHolderAppend = order.appended
+	}
+	if len(t.admittedIDs) > previousCount {
+		order.appended = make(chan struct{})
+		if t.lastHolderAppend = order.appended; previousCount == 0 {
+			go func() {
+				t.lockQueue()
+				t.queueMutex.Unlock()
+			}()
 		}
-		t.advanceQueue()
 	}
 	return order, func() {
 		order.releaseSuccessors()
 		close(done)
-		t.mutex.Lock()
-		defer t.mutex.Unlock()
+		t.appendMutex.Lock()
+		defer t.appendMutex.Unlock()
 		t.appends = slices.DeleteFunc(t.appends, func(other chan struct{}) bool { return other == done })
 	}
 }
 
-// removeBlockedRecords requires the mutex.
+// removeBlockedRecords requires appendMutex.
 func (t *leaseTable) removeBlockedRecords(part *entryPart) {
-	now := time.Now()
 	part.body, part.blockedIndexes = certifier.FilterRecords(part.body, func(index int, record certifier.EncodedRecord) bool {
 		id, hasID := part.order.GetLeaseIds()[uint32(index)]
-		return t.queue.AdmitRecord(rangelease.ID(id), func(yield func(string) bool) {
+		isAdmitted := t.gate.AdmitRecord(rangelease.ID(id), func(yield func(string) bool) {
 			if !part.isResend && (id != 0 || !hasID) {
 				record.VisitWriteKeys(func(key []byte) bool { return yield(unsafe.String(unsafe.SliceData(key), len(key))) })
 			}
-		}, now)
+		})
+		if isAdmitted && id != 0 {
+			t.admittedIDs = append(t.admittedIDs, rangelease.ID(id))
+		}
+		return isAdmitted
 	})
 }
 
-// advanceQueue performs the effects of the preceding events. It requires the mutex.
+// replaceGate returns the appends that the previous gate has admitted and that are still in flight.
+func (t *leaseTable) replaceGate(gate rangelease.Gate) (earlierAppends []chan struct{}) {
+	t.appendMutex.Lock()
+	defer t.appendMutex.Unlock()
+	t.gate = gate
+	for _, id := range t.admittedIDs {
+		t.gate.RemoveHolder(id)
+	}
+	return slices.Clone(t.appends)
+}
+
+// advanceQueue performs the effects of the preceding events. It requires queueMutex.
 func (t *leaseTable) advanceQueue() {
 	startTime := time.Now()
 	if startTime.Before(t.pauseEndTime) {
@@ -174,8 +214,9 @@ func (t *leaseTable) advanceQueue() {
 		return
 	}
 	effects := t.queue.Advance(startTime)
-	if t.endWaits(effects.Ended); len(effects.Granted) > 0 {
-		t.announceGrants(effects)
+	t.endWaits(effects.Ended)
+	if earlierAppends := t.replaceGate(t.queue.BuildGate()); len(effects.Granted) > 0 {
+		t.announceGrants(effects, earlierAppends)
 	}
 	t.isAdvanceDue, t.pauseEndTime = false, time.Now().Add(min(advancePauseFactor*time.Since(startTime), rangelease.RenewalInterval))
 	t.scheduleAdvance(effects.NextExpiry)
@@ -193,6 +234,9 @@ func (t *leaseTable) scheduleAdvance(dueTime time.Time) {
 
 func (t *leaseTable) endWaits(ids []rangelease.ID) {
 	for _, id := range ids {
+		t.appendMutex.Lock()
+		t.gate.RemoveHolder(id)
+		t.appendMutex.Unlock()
 		wait := t.waits[id]
 		delete(t.waits, id)
 		if t.memory.Release(wait.reservation); wait.waitForVersion == nil {
@@ -201,8 +245,8 @@ func (t *leaseTable) endWaits(ids []rangelease.ID) {
 	}
 }
 
-func (t *leaseTable) announceGrants(effects rangelease.Effects) {
-	earlierAppends, group := slices.Clone(t.appends), rand.Uint64()|1
+func (t *leaseTable) announceGrants(effects rangelease.Effects, earlierAppends []chan struct{}) {
+	group := rand.Uint64() | 1
 	getSharedVersion := sync.OnceValue(t.getVersion)
 	for _, id := range effects.Granted {
 		if effects.HasGroup && t.waits[id].isGuarded {
