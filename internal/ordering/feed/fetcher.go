@@ -67,7 +67,11 @@ func (f *fetcher) recordCurrentProbe() {
 // fetchPage asks the node's relay, and a further voter after each failure, or once that is late and hedgeDelay has passed. It does not verify Content.
 func (f *fetcher) fetchPage(ctx context.Context, read Request, hedgeDelay time.Duration) (Page, error) {
 	state, after := f.env.View.GetState(), read.After
-	voters, ranges := f.orderVoters(state), f.nameRanges(read.Ranges)
+	if after+maxScannedCommitCount < state.Watermarks.Version {
+		// Such a fetch waits for its turn, and a hedge would only add to the backlog of another voter.
+		hedgeDelay = catchUpHedgeDelay
+	}
+	relayID, voters, ranges := f.chooseRelay(state), f.orderVoters(state), f.nameRanges(read.Ranges)
 	request := &feedpb.FetchRequest{
 		// The next version serves every waiter, since the page ends at the voter's newest.
 		After: after, AwaitedVersion: min(read.AwaitedVersion, after+1),
@@ -87,8 +91,8 @@ func (f *fetcher) fetchPage(ctx context.Context, read Request, hedgeDelay time.D
 	if err != nil {
 		return Page{}, errcode.New(errcode.Unavailable, "no voter serves the feed after version %d: %v", after, err)
 	}
-	if result.voterIndex > 0 {
-		f.beginSubstitution(voters[result.voterIndex])
+	if id := voters[result.voterIndex]; id != relayID {
+		f.beginSubstitution(id)
 	}
 	if result.Through > after {
 		f.env.View.Observed.Observe(topology.CommitPosition{Version: result.Through, Term: result.Term, LogIndex: result.LogIndex})
@@ -112,13 +116,16 @@ func (f *fetcher) getAssignedRelay(relays Relays) topology.NodeID {
 	return relays.FindRelay(f.env.NodeID)
 }
 
-func (f *fetcher) isPreferred(id topology.NodeID) bool {
-	return id == f.env.NodeID || f.env.Peers.IsPreferred(id)
+// isUsable ignores the mark of a slow voter whose capacity is needed.
+func (f *fetcher) isUsable(state *topology.State, relays Relays, id topology.NodeID) bool {
+	return id == f.env.NodeID || f.env.Peers.IsHealthy(id) && (!state.IsSlow(id) || slices.Contains(relays.serving, id))
 }
 
-// chooseRelay returns the first element of orderVoters. It runs for each frame, so it sorts only after a failure.
+// chooseRelay runs for each frame, so it sorts only after a failure. A mere suspicion changes the relay only through a
+// substitution, whose rate is limited.
 func (f *fetcher) chooseRelay(state *topology.State) topology.NodeID {
-	if id := f.getAssignedRelay(f.relays.getRelays(state)); f.isPreferred(id) {
+	relays := f.relays.getRelays(state)
+	if id := f.getAssignedRelay(relays); f.isUsable(state, relays, id) {
 		return id
 	}
 	return f.orderVoters(state)[0]
@@ -127,20 +134,13 @@ func (f *fetcher) chooseRelay(state *topology.State) topology.NodeID {
 // orderVoters returns the voters in the order in which to ask them.
 func (f *fetcher) orderVoters(state *topology.State) []topology.NodeID {
 	relays := f.relays.getRelays(state)
-	chosen := f.getAssignedRelay(relays)
-	getRank := func(id topology.NodeID) int {
-		switch {
-		case !f.isPreferred(id):
-			return 2
-		case id != chosen && !slices.Contains(relays.followers, id):
-			// Gateways push no bundles to it.
-			return 1
-		default:
-			return 0
+	var preferred, others []topology.NodeID
+	for _, id := range relays.listVoters(f.env.NodeID, f.getAssignedRelay(relays)) {
+		if f.isUsable(state, relays, id) && !f.env.Peers.GetPeer(id).IsSuspected() {
+			preferred = append(preferred, id)
+		} else {
+			others = append(others, id)
 		}
 	}
-	first := slices.Index(relays.voters, chosen)
-	voters := slices.Concat(relays.voters[first:], relays.voters[:first])
-	slices.SortStableFunc(voters, func(a, b topology.NodeID) int { return getRank(a) - getRank(b) })
-	return voters
+	return append(preferred, others...)
 }

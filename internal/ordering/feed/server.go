@@ -3,6 +3,7 @@ package feed
 import (
 	"context"
 	"math/rand/v2"
+	"runtime"
 	"slices"
 	"sort"
 	"sync"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/palisade-docs/quire/internal/base/heapsize"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/base/processor"
 	"github.com/palisade-docs/quire/internal/ordering/certifier"
 	"github.com/palisade-docs/quire/internal/ordering/feed/feedpb"
 	"github.com/palisade-docs/quire/internal/ordering/recency"
@@ -23,7 +25,12 @@ const (
 	parsedEntryBytes = 512
 	maxPageBytes     = 2048 * minCommitBytes
 	// maxPageReloads bounds the work of one poll, which is lost if the poll is abandoned.
-	maxPageReloads          = 256
+	maxPageReloads = 256
+	// A page covers about maxScannedCommitCount commits at most. A scan of over backlogStepCommitCount needs a slot, and lets
+	// other goroutines run after each such step. The slots take the voter's processors divided by backlogProcessorDivisor.
+	maxScannedCommitCount   = 32 << 10
+	backlogStepCommitCount  = 4 << 10
+	backlogProcessorDivisor = 4
 	maxSummarizedBatches    = 256
 	maxSummarizedEntryBytes = 1 << 20
 	maxSummaryBytes         = 64 << 10
@@ -58,11 +65,16 @@ type Server struct {
 	advanced chan struct{}
 
 	reloaded reloadCache
+	// backlogSlots keeps the replicas of a returning zone, which all fetch at once, from starving consensus.
+	backlogSlots chan struct{}
 }
 
 // NewServer returns a Server that has no commits yet.
 func NewServer() *Server {
-	return &Server{SummarySeed: recency.Seed(rand.Uint64()), reloaded: reloadCache{slots: make(chan struct{}, maxParallelReloads)}}
+	return &Server{
+		SummarySeed: recency.Seed(rand.Uint64()), reloaded: reloadCache{slots: make(chan struct{}, maxParallelReloads)},
+		backlogSlots: make(chan struct{}, max(1, runtime.GOMAXPROCS(0)/backlogProcessorDivisor)),
+	}
 }
 
 // Reset discards all commits. The next published one is version + 1.
@@ -229,8 +241,21 @@ func (s *Server) scan(ctx context.Context, response *feedpb.FetchResponse, range
 		response.Through = max(response.Through, version)
 		return advanced, nil
 	}
-	reloadCount := 0
+	if version > response.Through+backlogStepCommitCount {
+		select {
+		case s.backlogSlots <- struct{}{}:
+			defer func() { <-s.backlogSlots }()
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+	reloadCount, scannedCount, yieldedCount := 0, 0, 0
 	for _, batch := range batches[findFirstAbove(batches, response.Through):] {
+		if scannedCount-yieldedCount >= backlogStepCommitCount {
+			yieldedCount = scannedCount
+			processor.Yield()
+		}
+		scannedCount += len(batch.Committed)
 		parsed, err := batch.cached.Load(), ctx.Err()
 		if parsed == nil && err == nil {
 			reloadCount++
@@ -243,7 +268,7 @@ func (s *Server) scan(ctx context.Context, response *feedpb.FetchResponse, range
 			return nil, err
 		}
 		response.Through = batch.getLastVersion()
-		if len(response.Commits) >= maxPageBytes || reloadCount >= maxPageReloads {
+		if len(response.Commits) >= maxPageBytes || reloadCount >= maxPageReloads || scannedCount >= maxScannedCommitCount {
 			return nil, nil
 		}
 	}
