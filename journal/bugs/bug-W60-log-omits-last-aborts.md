@@ -11,7 +11,9 @@ and the cluster refuses unknown ids until `quire outcome --accept-lost`.
 
 **Rejected.** An export only at SIGTERM: after a kill, the loss would have no bound in time. A segment without commits: its name needs a new version.
 
-**Remains.** Nothing shows the loss of the file, as for the last segments.
+**A lost file** went unreported until release 0.7.0: the restore passed, and the aborted id replaced an object. `manifest-log-end` now ends with the file's interval of versions,
+which release 0.6.0 ignores. A restore of one of them treats a missing file as a damaged one, unless a later segment or snapshot may have replaced it.
+The loss still goes unnoticed if `manifest-log-end` is lost too, or if the follower was killed in the second after the file's first write.
 
 **Cost.** One call to the leader each second while the cluster is idle, and up to 1.5 s more at SIGTERM. Release 0.5.0 ignores the file.
 

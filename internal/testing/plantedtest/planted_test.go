@@ -54,6 +54,11 @@ var defects = []defect{
 		"testing/faulttest", "TestDeferredSyncsAcknowledgeNothingEarly", `before a second disk could sync it`,
 	},
 	{
+		"ignore_lost_last_outcomes",
+		"tools/backup/lastoutcomes.go", "err = s.checkLastOutcomesKept(m.version)", "err = nil",
+		"tools/backup", "TestAbortAfterTheLastCommitSurvivesARestore/segment_true/lost", `"stale"`,
+	},
+	{
 		"trust_cached_log_tail",
 		"storage/wal/open.go", "int64(syncedLength), int64(length))", "int64(length), int64(length))",
 		"testing/disktest", "TestRestartAfterFailedSyncSurvivesPowerLoss/^nodes=3$", `the node reported damage`,

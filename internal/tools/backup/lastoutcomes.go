@@ -45,6 +45,7 @@ func (l *logWriter) saveLastOutcomes(ctx context.Context, position quire.Version
 				return err
 			}
 			l.savedLastOutcomes = payload
+			l.logEnd.recordOutcomes(outcomeInterval{after, position})
 		}
 	}
 	l.savedExport.Store(&export)
@@ -57,6 +58,7 @@ func (l *logWriter) removeLastOutcomes(name segment) error {
 		return nil
 	}
 	l.savedLastOutcomes = nil
+	l.logEnd.recordOutcomes(outcomeInterval{})
 	return l.Remove(formatLastOutcomesName(name.after))
 }
 
@@ -127,7 +129,9 @@ func (s store) addLastOutcomes(m *manifest, options Options) (_ store, _ *manife
 		outcomes, hasSegment, err = s.readFollowingOutcomes(m.version)
 	}
 	if err == nil && !hasSegment {
-		outcomes, err = s.readLastOutcomes(m.version)
+		if outcomes, err = s.readLastOutcomes(m.version); err == nil && outcomes == nil {
+			err = s.checkLastOutcomesKept(m.version)
+		}
 	}
 	if errors.Is(err, ErrDamaged) {
 		options.Warn(fmt.Sprintf("%v; after a whole restore, unknown chosen ids get unavailable until `quire outcome --accept-lost`", err))

@@ -116,8 +116,8 @@ func TestLogWithoutOutcomesSuspendsChosenIDsUntilTheOperatorAccepts(t *testing.T
 
 func TestAbortAfterTheLastCommitSurvivesARestore(t *testing.T) {
 	for _, hasSegment := range []bool{false, true} {
-		for _, isDamaged := range []bool{false, true} {
-			t.Run(fmt.Sprint("segment_", hasSegment, "/damaged_", isDamaged), func(t *testing.T) {
+		for _, fileState := range []string{"intact", "damaged", "lost"} {
+			t.Run(fmt.Sprint("segment_", hasSegment, "/", fileState), func(t *testing.T) {
 				synctest.Test(t, func(t *testing.T) {
 					source, files := startEmptyCluster(t, 1), newTestStore(vfs.NewMem())
 					result, err := commitBody(t, source, "first", "current")
@@ -129,15 +129,17 @@ func TestAbortAfterTheLastCommitSurvivesARestore(t *testing.T) {
 					}
 					requireNoError(t, discardResult(source.ResolveOutcome(t.Context(), "resolved", result.Version)))
 					requireNoError(t, running.stopFollowing())
-					if isDamaged {
-						writeFile(t, files.fs, files.getPath(formatLastOutcomesName(result.Version)), nil)
+					if path := files.getPath(formatLastOutcomesName(result.Version)); fileState == "damaged" {
+						writeFile(t, files.fs, path, nil)
+					} else if fileState == "lost" {
+						requireNoError(t, files.fs.Remove(path))
 					}
 
 					destination := startEmptyCluster(t, 1)
 					requireNoError(t, discardResult(Restore(t.Context(), destination, newOptions(files.fs))))
 					_, resendErr := commitBody(t, destination, "resolved", "stale")
 					requireBody(t, destination, "current")
-					if isDamaged {
+					if fileState != "intact" {
 						requireError(t, resendErr, quire.ErrUnavailable)
 						return
 					}
