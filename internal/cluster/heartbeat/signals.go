@@ -38,6 +38,8 @@ const (
 	longTimerProbeCount = 256
 	// minPause is the time slice of the Go scheduler. A timer of a running process can be that late.
 	minPause = 10 * time.Millisecond
+	// minSyncPause is the shortest pause that discards a sample of the sync latency.
+	minSyncPause = 50 * time.Millisecond
 	// minLongPause is the shortest pause that counts in the long window.
 	minLongPause = 200 * time.Millisecond
 )
@@ -102,6 +104,8 @@ type signalMeter struct {
 	// pauses is a ring buffer with the lateness of each timer probe, or 0 if that was below minPause.
 	pauses         [longTimerProbeCount]time.Duration
 	nextPauseIndex int
+	// recentPauses has the longest pause of the current and of the previous heartbeat interval.
+	recentPauses [2]time.Duration
 }
 
 func newSignalMeter() *signalMeter {
@@ -138,7 +142,7 @@ func (m *signalMeter) recordTimerProbe(lateness, schedulerDelay time.Duration, n
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.schedulerDelays = m.schedulerDelays.addSample(schedulerDelay, 1, now)
-	m.pauses[m.nextPauseIndex] = lateness
+	m.pauses[m.nextPauseIndex], m.recentPauses[0] = lateness, max(m.recentPauses[0], lateness)
 	m.nextPauseIndex = (m.nextPauseIndex + 1) % longTimerProbeCount
 }
 
@@ -152,7 +156,9 @@ func (m *signalMeter) recordRoundTrip(voter topology.NodeID, roundTrip time.Dura
 func (m *signalMeter) takeSignals(syncs disk.SyncTotals, cpuTime time.Duration, now time.Time) *topologypb.NodeSignals {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	if syncs.Count > 0 {
+	// A sync that spans a pause of the process includes it. Such a pause ends when the sync does, or one interval earlier.
+	pause := max(m.recentPauses[0], m.recentPauses[1])
+	if m.recentPauses = [2]time.Duration{0, m.recentPauses[0]}; syncs.Count > 0 && (pause < minSyncPause || syncs.Duration > time.Duration(syncs.Count)*2*pause) {
 		weight := min(max(minSyncWeight, float64(syncs.Duration)/float64(fullWeightSyncTime)), 1)
 		m.syncLatencies = m.syncLatencies.addSample(syncs.Duration/time.Duration(syncs.Count), weight, now)
 	}

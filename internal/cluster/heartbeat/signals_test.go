@@ -169,3 +169,23 @@ func TestProcessWithALongRunQueueIsBusyAtALowUtilization(t *testing.T) {
 		}
 	}
 }
+
+func TestPausesOfTheProcessAreNoSyncLatency(t *testing.T) {
+	const pause = 300 * time.Millisecond
+	for syncLatency, maxMs := range map[time.Duration]float32{time.Millisecond: 1, time.Second: 1030} {
+		meter, now := newSignalMeter(), time.Unix(0, 0)
+		var signals *topologypb.NodeSignals
+		for index := range 40 {
+			syncs := disk.SyncTotals{Count: 10, Duration: 10 * syncLatency}
+			if index%8 >= 2 {
+				meter.recordTimerProbe(pause, 0, now)
+				syncs.Duration += pause
+			}
+			now = now.Add(100 * time.Millisecond)
+			signals = meter.takeSignals(syncs, 0, now)
+		}
+		if actualMs := signals.SyncLatencyMs; actualMs > maxMs || syncLatency > pause && actualMs < 1000 {
+			t.Errorf("syncs of %v beside pauses of %v were measured as %v ms", syncLatency, pause, actualMs)
+		}
+	}
+}
