@@ -142,6 +142,8 @@ func (n *Node) hasPath(name string) bool {
 
 // startComponents starts what every node runs. A component with nothing assigned to it is idle.
 func (n *Node) startComponents(env environment.Environment, fence *membership.Fence) error {
+	n.discovery.Start(n.isLeader)
+	n.deferClose(n.discovery.Close)
 	holder, replica, err := n.recoverStorage(env)
 	if err != nil {
 		return err
@@ -187,7 +189,8 @@ func (n *Node) startComponents(env environment.Environment, fence *membership.Fe
 	n.deferClose(heartbeats.Close)
 	n.heartbeats = heartbeats
 	n.view.Store(env.View)
-	n.discovery.Start(n.isLeader, heartbeats.HasHeardLeader, heartbeats.FetchMapFrom)
+	n.discovery.FollowHeartbeats(heartbeats.HasHeardLeader, heartbeats.FetchMapFrom)
+	// Its fetches must end before the heartbeats do.
 	n.deferClose(n.discovery.Close)
 
 	dropIndexes := func(ctx context.Context) error {

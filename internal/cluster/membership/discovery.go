@@ -37,6 +37,8 @@ type Discovery struct {
 	tasks  *lifetime.Group
 	// hasLeaderMap is set once the process has had the map of a leader.
 	hasLeaderMap atomic.Bool
+	// hasHeardLeader is nil until FollowHeartbeats.
+	hasHeardLeader atomic.Pointer[func() bool]
 
 	mutex sync.Mutex
 	// recoveryStart is the latest argument of DescribeWait.
@@ -55,9 +57,17 @@ func (m *Member) NewDiscovery(env environment.Environment) *Discovery {
 	return &Discovery{member: m, env: env, tasks: lifetime.NewGroup(), probes: map[string]probeState{}}
 }
 
-// Start begins the probes. fetchMap adopts the map of the node at an address, if it is newer.
-func (d *Discovery) Start(isLeader, hasHeardLeader func() bool, fetchMap func(ctx context.Context, address string)) {
-	d.tasks.StartPeriodic(discoveryInterval, func(context.Context) { d.startProbes(isLeader(), hasHeardLeader()) })
+// Start begins the probes. A voter's recovery waits for them, so they must not wait for the node's storage.
+func (d *Discovery) Start(isLeader func() bool) {
+	d.tasks.StartPeriodic(discoveryInterval, func(context.Context) {
+		hasHeardLeader := d.hasHeardLeader.Load()
+		d.startProbes(isLeader(), hasHeardLeader == nil || (*hasHeardLeader)())
+	})
+}
+
+// FollowHeartbeats is called once the node sends heartbeats. fetchMap adopts the map of the node at an address, if it is newer.
+func (d *Discovery) FollowHeartbeats(hasHeardLeader func() bool, fetchMap func(ctx context.Context, address string)) {
+	d.hasHeardLeader.Store(&hasHeardLeader)
 	d.tasks.StartPeriodic(discoveryInterval, func(ctx context.Context) {
 		if peer := d.member.findNewerPeer(d.env.View.GetState().Map.Epoch); peer != nil {
 			fetchMap(ctx, peer.Address)

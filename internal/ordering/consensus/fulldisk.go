@@ -34,3 +34,9 @@ func serveStoredState(server *transport.Server, options logstore.Options) {
 		return answer, nil
 	})
 }
+
+func (n *Node) replenishReserve(context.Context) {
+	if err := n.reserve.Replenish(); err != nil {
+		n.config.Logger.Warn("allocating the ballast file of the Raft log failed", "error", err)
+	}
+}

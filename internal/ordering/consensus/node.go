@@ -113,6 +113,8 @@ type Node struct {
 	metrics metrics
 	files   *logstore.Files
 	group   *lifetime.Group
+	// reserve lets a voter on a full disk open its log and vote, in case no other has its entries.
+	reserve *disk.Reserve
 	// holes is logstore.Store.Holes.
 	holes []logstore.Hole
 	// incarnation distinguishes this recovery from every other one with the same node id.
@@ -191,6 +193,7 @@ func Open(config Config) (*Node, error) {
 	if config.IsLogExpected && disk.GetSpaceLevel(config.Disk.GetUsage()) != disk.SpaceAvailable {
 		serveStoredState(config.Server, options)
 	}
+	reserve := config.Disk.OpenReserve(config.Directory)
 	store, err := logstore.Open(options)
 	if err != nil {
 		return nil, err
@@ -204,7 +207,7 @@ func Open(config Config) (*Node, error) {
 	}
 	n := &Node{
 		config: config, metrics: newMetrics(config.Metrics), files: store.Files, holes: store.Holes, log: store.Log, group: lifetime.NewGroup(),
-		machineLock: make(chan struct{}, 1), storedCommit: store.Commit, isCheckpointMissing: store.IsCheckpointMissing,
+		machineLock: make(chan struct{}, 1), reserve: reserve, storedCommit: store.Commit, isCheckpointMissing: store.IsCheckpointMissing,
 		applySignal: lifetime.NewSignal(), writeSignal: lifetime.NewSignal(), notifySignal: lifetime.NewSignal(),
 		configuration: store.Log.GetConfiguration(store.Log.State.Commit),
 		proposals:     map[uint64]*proposal{}, peers: map[uint64]*peer{}, writes: newWriteQueue(), timer: electionTimer{jitter: rand.Float64()},
@@ -233,6 +236,7 @@ func Open(config Config) (*Node, error) {
 	n.ticks.ticker = time.NewTicker(tickInterval)
 	n.group.Start(n.runTicker)
 	n.group.StartPeriodic(compactionInterval, n.compactLog)
+	n.group.StartPeriodic(compactionInterval, n.replenishReserve)
 	n.group.StartPeriodic(clockSampleInterval, n.samplePeerClocks)
 	return n, nil
 }

@@ -22,7 +22,9 @@ func (n *Node) processReady() {
 func (n *Node) handleReady(ready raft.Ready) error {
 	previousState, previousConfiguration := n.log.State, n.configuration
 	if ready.SoftState != nil {
-		n.leaderID, n.role = ready.Lead, ready.RaftState
+		if n.leaderID, n.role = ready.Lead, ready.RaftState; n.leaderID != 0 {
+			n.reserve.Seal()
+		}
 	}
 	// Leadership ends before the commit index advances: a successor may have committed other entries
 	// at the indexes of the pending proposals.

@@ -25,8 +25,10 @@ const (
 
 func (g *Guard) getBallastPath() string { return g.PathJoin(g.config.Directory, BallastFileName) }
 
-func (g *Guard) measureBallast() int64 {
-	info, err := g.Stat(g.getBallastPath())
+func (g *Guard) measureBallast() int64 { return g.measureFile(g.getBallastPath()) }
+
+func (g *Guard) measureFile(path string) int64 {
+	info, err := g.Stat(path)
 	if err != nil {
 		return 0
 	}
@@ -65,15 +67,15 @@ func (g *Guard) adjustBallast(usage vfs.DiskUsage) {
 		g.isBallastReduced = false
 		g.ballastLock <- struct{}{}
 		defer func() { <-g.ballastLock }()
-		if err := g.resizeBallast(max(targetBytes, g.measureBallast())); err != nil {
+		if err := g.resizeBallast(g.getBallastPath(), max(targetBytes, g.measureBallast())); err != nil {
 			g.config.Logger.Warn("allocating the ballast file failed", "bytes", targetBytes, "error", err)
 		}
 	}
 }
 
 // resizeBallast makes byteCount both the size and the allocation of the file. The caller holds ballastLock.
-func (g *Guard) resizeBallast(byteCount int64) error {
-	path, currentBytes := g.getBallastPath(), g.measureBallast()
+func (g *Guard) resizeBallast(path string, byteCount int64) error {
+	currentBytes := g.measureFile(path)
 	file, err := g.FS.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
@@ -92,27 +94,31 @@ func (g *Guard) resizeBallast(byteCount int64) error {
 		if err := g.FS.Remove(path); err != nil {
 			return err
 		}
-		return g.resizeBallast(byteCount)
+		return g.resizeBallast(path, byteCount)
 	}
 	return nil
 }
 
-// shrinkBallast frees up to byteCount bytes, and reports whether there was a ballast. It removes a file
-// of size 0, in which releases through 0.3.0 have their whole allocation.
-func (g *Guard) shrinkBallast(byteCount int64) (isShrunk bool) {
+// shrinkBallast frees up to byteCount bytes, and reports whether there was a ballast.
+func (g *Guard) shrinkBallast(byteCount int64) bool {
 	g.ballastLock <- struct{}{}
 	defer func() { <-g.ballastLock }()
 	g.ballastBytes.Store(0)
-	info, err := g.Stat(g.getBallastPath())
+	return g.shrinkFile(g.getBallastPath(), byteCount)
+}
+
+// shrinkFile removes a file of size 0, in which releases through 0.3.0 have their whole allocation. The caller holds ballastLock.
+func (g *Guard) shrinkFile(path string, byteCount int64) (isShrunk bool) {
+	info, err := g.Stat(path)
 	if err != nil {
 		return false
 	}
 	remainingBytes := info.Size() - byteCount
-	if remainingBytes > 0 && g.resizeBallast(remainingBytes) == nil {
+	if remainingBytes > 0 && g.resizeBallast(path, remainingBytes) == nil {
 		return true
 	}
-	if isShrunk = g.FS.Remove(g.getBallastPath()) == nil; isShrunk {
-		g.config.Logger.Warn("the disk is full, and the ballast file is used up")
+	if isShrunk = g.FS.Remove(path) == nil; isShrunk {
+		g.config.Logger.Warn("the disk is full, and the ballast file is used up", "path", path)
 	}
 	return isShrunk
 }

@@ -25,7 +25,7 @@ func TestWritesTakeOnlyTheBallastThatTheyNeed(t *testing.T) {
 	guard.Stop()
 	for _, neededBytes := range []int64{minBallastStepBytes, 1 << 20, minBallastBytes} {
 		guard.adjustBallast(vfs.DiskUsage{TotalBytes: 1 << 40, AvailBytes: 1 << 30})
-		err := guard.runWrite(func() error {
+		err := guard.runWrite("file", func() error {
 			if minBallastBytes-guard.measureBallast() < neededBytes {
 				return syscall.ENOSPC
 			}

@@ -15,7 +15,7 @@ func (g *Guard) wrapFile(name string, opened vfs.File, err error) (vfs.File, err
 
 func (g *Guard) openForWriting(name string, open func() (vfs.File, error)) (vfs.File, error) {
 	var opened vfs.File
-	err := g.runWrite(func() (err error) {
+	err := g.runWrite(name, func() (err error) {
 		opened, err = open()
 		return err
 	})
@@ -57,17 +57,17 @@ func (g *Guard) OpenDir(name string) (vfs.File, error) {
 
 // Rename implements vfs.FS.
 func (g *Guard) Rename(oldName, newName string) error {
-	return g.runWrite(func() error { return g.FS.Rename(oldName, newName) })
+	return g.runWrite(newName, func() error { return g.FS.Rename(oldName, newName) })
 }
 
 // Remove implements vfs.FS. After a failed sync, the copy that replaces a file may not exist.
 func (g *Guard) Remove(name string) error {
-	return g.runWrite(func() error { return g.FS.Remove(name) })
+	return g.runWrite(name, func() error { return g.FS.Remove(name) })
 }
 
 // MkdirAll implements vfs.FS.
 func (g *Guard) MkdirAll(directory string, permissions os.FileMode) error {
-	return g.runWrite(func() error { return g.FS.MkdirAll(directory, permissions) })
+	return g.runWrite(directory, func() error { return g.FS.MkdirAll(directory, permissions) })
 }
 
 // Unwrap implements vfs.FS.
@@ -92,7 +92,7 @@ func (f *file) ReadAt(buffer []byte, offset int64) (int, error) {
 }
 
 func (f *file) Write(data []byte) (writtenCount int, err error) {
-	err = f.guard.repeatWrite(!f.isNonWaiting, func() error {
+	err = f.guard.repeatWrite(f.name, !f.isNonWaiting, func() error {
 		count, err := f.File.Write(data[writtenCount:])
 		writtenCount += max(count, 0)
 		return err
@@ -102,7 +102,7 @@ func (f *file) Write(data []byte) (writtenCount int, err error) {
 }
 
 func (f *file) WriteAt(data []byte, offset int64) (writtenCount int, err error) {
-	err = f.guard.repeatWrite(!f.isNonWaiting, func() error {
+	err = f.guard.repeatWrite(f.name, !f.isNonWaiting, func() error {
 		count, err := f.File.WriteAt(data[writtenCount:], offset+int64(writtenCount))
 		writtenCount += max(count, 0)
 		return err

@@ -13,12 +13,15 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/palisade-docs/quire/internal/base/lifetime"
+	"github.com/palisade-docs/quire/internal/base/processor"
 )
 
 const (
 	pollInterval = 250 * time.Millisecond
 	// stallPollCount is the number of whole poll intervals after which an operation counts as stalled.
 	stallPollCount = 2
+	// turnsPerPoll exceeds the number of times that one operation queues for a processor.
+	turnsPerPoll = 4
 )
 
 // Config configures a Guard.
@@ -51,6 +54,7 @@ type Guard struct {
 	ballastBytes     atomic.Int64
 	ballastLock      chan struct{}
 	isBallastReduced bool
+	reserve          atomic.Pointer[Reserve]
 	syncFailure      atomic.Pointer[error]
 	// waitingCount is the number of writes that wait for space.
 	waitingCount atomic.Int64
@@ -84,7 +88,7 @@ func (g *Guard) StartMonitoring() {
 	g.tasks.StartPeriodic(pollInterval, func(context.Context) { g.pollUsage() })
 	blockedPollCount := 0
 	g.tasks.StartPeriodic(pollInterval, func(context.Context) {
-		if blockedPollCount++; g.runningCounts[1-g.currentSlot.Load()].Load() == 0 {
+		if blockedPollCount++; g.waitForRunnableOperations(&g.runningCounts[1-g.currentSlot.Load()]) {
 			g.currentSlot.Store(1 - g.currentSlot.Load())
 			blockedPollCount = 0
 		}
@@ -93,6 +97,15 @@ func (g *Guard) StartMonitoring() {
 			g.config.Logger.Warn("the disk is stalled; reads go to other nodes until it answers")
 		}
 	})
+}
+
+// waitForRunnableOperations reports whether runningCount reaches 0 once its operations have had their turns. One that the
+// device has completed still waits for a processor, whereas a timer wakes the poll ahead of the run queue.
+func (g *Guard) waitForRunnableOperations(runningCount *atomic.Int64) bool {
+	for turn := 0; turn < turnsPerPoll && runningCount.Load() > 0; turn++ {
+		processor.Yield()
+	}
+	return runningCount.Load() == 0
 }
 
 // Stop ends the monitoring, and makes the writes that wait for space fail. Files stay usable.
@@ -131,7 +144,7 @@ func (g *Guard) GetUsage() vfs.DiskUsage {
 	return *g.usage.Load()
 }
 
-// IsStalled reports whether an operation has been running for at least half a second. A caller
+// IsStalled reports whether an operation has waited for the device for at least half a second. A caller
 // that can use another node's disk should do so.
 func (g *Guard) IsStalled() bool { return g != nil && g.isStalled.Load() }
 
@@ -148,11 +161,13 @@ func (g *Guard) beginOperation() *atomic.Int64 {
 	return counter
 }
 
-// runWrite repeats write until it does not fail for lack of space.
-func (g *Guard) runWrite(write func() error) error { return g.repeatWrite(true, write) }
+// runWrite repeats write, which changes the file name, until it does not fail for lack of space.
+func (g *Guard) runWrite(name string, write func() error) error {
+	return g.repeatWrite(name, true, write)
+}
 
 // repeatWrite is runWrite, but without canWait it returns ENOSPC once the ballast is used up.
-func (g *Guard) repeatWrite(canWait bool, write func() error) error {
+func (g *Guard) repeatWrite(name string, canWait bool, write func() error) error {
 	defer g.beginOperation().Add(-1)
 	for stepBytes, hasWaited := int64(minBallastStepBytes), false; ; {
 		if failure := g.syncFailure.Load(); failure != nil {
@@ -163,7 +178,7 @@ func (g *Guard) repeatWrite(canWait bool, write func() error) error {
 			return err
 		}
 		// Another write may just have released the rest of the ballast.
-		if g.shrinkBallast(stepBytes) || stepBytes == minBallastStepBytes {
+		if g.shrinkBallast(stepBytes) || g.reserve.Load().releaseSpace(name, stepBytes) || stepBytes == minBallastStepBytes {
 			stepBytes = min(2*stepBytes, maxBallastBytes)
 			continue
 		}

@@ -3,6 +3,8 @@ package disk
 import (
 	"errors"
 	"log/slog"
+	"runtime"
+	"sync"
 	"sync/atomic"
 	"syscall"
 	"testing"
@@ -99,4 +101,36 @@ func TestPauseHoldsBackWrites(t *testing.T) {
 			t.Fatal(err)
 		}
 	})
+}
+
+// The only processor has a run queue of 400 ms. A sync returns to that queue after each of its system calls.
+func TestWaitForProcessorIsNoStall(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	guard, _ := startGuard(t, new(atomic.Uintptr), nil)
+	stalled := *guard.nextStall.Load()
+	var isDone atomic.Bool
+	var spinners sync.WaitGroup
+	defer spinners.Wait()
+	defer isDone.Store(true)
+	for range 80 {
+		spinners.Go(func() {
+			for startTime := time.Now(); !isDone.Load(); {
+				if time.Since(startTime) >= 5*time.Millisecond {
+					runtime.Gosched()
+					startTime = time.Now()
+				}
+			}
+		})
+	}
+	_ = guard.runSync("file", func() error {
+		for range 3 {
+			runtime.Gosched()
+		}
+		return nil
+	})
+	select {
+	case <-stalled:
+		t.Error("the disk counted as stalled while its only operation was runnable")
+	default:
+	}
 }

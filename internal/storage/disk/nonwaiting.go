@@ -15,7 +15,7 @@ type nonWaitingFS struct{ *Guard }
 
 func (fs nonWaitingFS) openForWriting(name string, open func() (vfs.File, error)) (vfs.File, error) {
 	opened := &file{guard: fs.Guard, name: name, isNonWaiting: true}
-	err := fs.repeatWrite(false, func() (err error) {
+	err := fs.repeatWrite(name, false, func() (err error) {
 		opened.File, err = open()
 		return err
 	})

@@ -280,8 +280,7 @@ func TestKnownIssueVoterWithDamagedUnsharedRecordsLeavesNoLeader(t *testing.T) {
 	})
 }
 
-func TestKnownIssueFullVoterWithTheLongestLogLeavesNoLeader(t *testing.T) {
-	knownissue.ExpectFailure(t, "a put fails beside the full voter")
+func TestFullVoterWithTheLongestLogBlocksNoElection(t *testing.T) {
 	runClusterWithDiskFaults(t, 256<<20, newSeparatedOptions(6), func(t *testing.T, f *fixture) {
 		client := f.Connect(3)
 		time.Sleep(3 * time.Second)

@@ -56,7 +56,7 @@ var defects = []defect{
 	{
 		"ignore_lost_last_outcomes",
 		"tools/backup/lastoutcomes.go", "err = s.checkLastOutcomesKept(m.version)", "err = nil",
-		"tools/backup", "TestAbortAfterTheLastCommitSurvivesARestore/segment_true/lost", `"stale"`,
+		"tools/backup", "TestAbortAfterTheLastCommitSurvivesARestore/segment_true/lost", `expected the body "current"`,
 	},
 	{
 		"trust_cached_log_tail",
