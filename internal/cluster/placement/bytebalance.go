@@ -39,6 +39,9 @@ func (p *planner) measureGroups() map[uint64]uint64 {
 	return sizes
 }
 
+// isVerifyingChunks reports whether m has started, and does not know the sizes of its groups yet.
+func (m *member) isVerifyingChunks() bool { return m.Report.GetIsVerifyingChunks() }
+
 func (set *replicaSet) isLarge() bool { return set.chunkBytes >= minLargeGroupBytes }
 
 // getGroupCountForBytes returns the number of regular groups that the stored chunks call for.
@@ -130,7 +133,9 @@ func (l *byteLoads) computeGain(source, target *member, byteCount float64) float
 // balanceBytes starts at most one move off each node, from the fullest on.
 func (p *planner) balanceBytes() {
 	pl := p.chunkPool
-	if !isEvery(pl.candidates, func(m *member) bool { return m.IsUp && m.Uptime >= minBalanceUptime && !m.Report.GetIsStopping() }) {
+	if !isEvery(pl.candidates, func(m *member) bool {
+		return m.IsUp && m.Uptime >= minBalanceUptime && !m.Report.GetIsStopping() && !m.isVerifyingChunks()
+	}) {
 		return
 	}
 	loads, setsByMember := p.computeByteLoads(), make([][]*replicaSet, len(pl.loads))

@@ -24,7 +24,7 @@ func (m *member) hasUnreadableData() bool {
 		return m.HasUnreadableData
 	}
 	// After a restart, a node counts the unreadable items of a group only in its first comparison.
-	return m.Report.UnreadableItemCount+m.Report.UnindexedSegmentCount > 0 || m.HasUnreadableData && len(m.Report.IncompleteGroups) > 0
+	return m.Report.UnreadableItemCount+m.Report.UnindexedSegmentCount > 0 || m.HasUnreadableData && (len(m.Report.IncompleteGroups) > 0 || m.isVerifyingChunks())
 }
 
 // getUnindexedQuorum returns NodeReport.UnindexedQuorum of the last report of m.

@@ -79,6 +79,8 @@ func (p *planner) collectSets(sizes shardSizes) {
 	for _, group := range p.next.BlobGroups {
 		set := p.newGroupSet(group)
 		set.chunkBytes = groupSizes[group.Id]
+		// An unknown size would pass for a small one.
+		set.isReserved = set.chunkBytes == 0 && slices.ContainsFunc(set.members, (*member).isVerifyingChunks)
 		p.groups = append(p.groups, set)
 		p.accountSet(set, 1)
 	}

@@ -14,7 +14,7 @@ import (
 // retireGroups seals, reopens and removes groups. It runs after the rules that add groups.
 func (p *planner) retireGroups() {
 	// Sealing waits for a cluster that has no use for the groups that it adds during faults.
-	maySeal := p.movingGroupCount == 0 && isEvery(p.members, func(m *member) bool { return m.IsUp && m.acceptsData() })
+	maySeal := p.movingGroupCount == 0 && isEvery(p.members, func(m *member) bool { return m.IsUp && m.acceptsData() && !m.isVerifyingChunks() })
 	surplus := p.findSurplusGroups()
 	for _, set := range p.groups {
 		if isSurplus := surplus[set]; !set.isMoving() && set.group.IsSealed != isSurplus && (maySeal || !isSurplus) {

@@ -52,7 +52,7 @@ func (s *chunkStore) listDamagedItems(groupID uint64) (ids []itemID, err error) 
 			ids = append(ids, id)
 			continue
 		}
-		s.mayHaveGarbage.Store(true)
+		s.noteUnknownGarbage()
 		s.mutex.Lock()
 		if s.damageCandidates[groupID][id] == damageCount {
 			delete(s.damageCandidates[groupID], id)
@@ -66,7 +66,7 @@ func (s *chunkStore) listDamagedItems(groupID uint64) (ids []itemID, err error) 
 func (s *chunkStore) getUnindexedSegments() *unindexedSegments { return &s.unindexed }
 
 func (s *chunkStore) resolveUnindexedSegments(ctx context.Context, isReplaced bool) {
-	defer s.mayHaveGarbage.Store(true)
+	defer s.noteUnknownGarbage()
 	s.unindexed.rescanSegments(ctx, s.packs, func(position wal.Position, record []byte) error {
 		groupID, item, err := decodeRecord(record)
 		if err != nil {

@@ -229,6 +229,19 @@ func (x *chunkIndex) scanAll(visit func(chunkEntry) bool) error {
 	return x.scanKeys([]byte{chunkKeyPrefix}, appendChunkKey(nil, math.MaxUint64, maxItemID), visit)
 }
 
+// visitGroups visits each group that has a row, with one seek for each.
+func (x *chunkIndex) visitGroups(visit func(groupID uint64)) (err error) {
+	for start, isFound := uint64(0), true; isFound && err == nil; {
+		isFound = false
+		err = x.scanKeys(appendChunkKey(nil, start, itemID{}), appendChunkKey(nil, math.MaxUint64, itemID{}), func(entry chunkEntry) bool {
+			visit(entry.groupID)
+			start, isFound = entry.groupID+1, true
+			return false
+		})
+	}
+	return err
+}
+
 func (x *chunkIndex) scanKeys(start, end []byte, visit func(chunkEntry) bool) error {
 	iterator, err := x.database.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: end})
 	if err != nil {

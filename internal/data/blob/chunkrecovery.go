@@ -11,6 +11,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/palisade-docs/quire/internal/base/lifetime"
 	"github.com/palisade-docs/quire/internal/cluster/environment"
 	"github.com/palisade-docs/quire/internal/storage/durable"
 	"github.com/palisade-docs/quire/internal/storage/wal"
@@ -84,14 +85,18 @@ func recoverChunkStore(env environment.Environment, directory, indexDirectory st
 		return nil, fmt.Errorf("open chunk index %s: %w", indexDirectory, err)
 	}
 	s := &chunkStore{
-		env: env, directory: directory, index: index, onDamage: listener.onItemDamage,
+		env: env, directory: directory, index: index, onDamage: listener.onItemDamage, tasks: lifetime.NewGroup(), verificationEnded: make(chan struct{}),
 		compactionLock: make(chan struct{}, 1), groupBytes: map[uint64]uint64{}, buckets: map[uint64]map[uint64]*chunkBucket{}, damageCandidates: map[uint64]map[itemID]uint64{},
 	}
 	s.mayHaveGarbage.Store(true)
 	if err = s.replayPacks(listener.onSegmentDamage); err == nil {
-		err = s.verifyIndex(listener.onSegmentDamage)
+		err = s.index.visitGroups(func(groupID uint64) { s.buckets[groupID] = map[uint64]*chunkBucket{} })
+	}
+	if err == nil {
+		err = s.startVerification(listener.onSegmentDamage)
 	}
 	if err != nil {
+		s.tasks.Stop()
 		if s.packs != nil {
 			err = errors.Join(err, s.packs.Close())
 		}
@@ -114,7 +119,7 @@ func (s *chunkStore) replayPacks(onDamage func(uint64, error)) error {
 		return fmt.Errorf("the index is at pack %d, but was closed at pack %d", checkpoint, closedCheckpoint)
 	}
 	options := wal.Options{
-		FS: s.env.FS, Directory: s.env.FS.PathJoin(s.directory, packDirectory), SegmentBytes: packBytes,
+		FS: s.env.FS, Directory: s.env.FS.PathJoin(s.directory, packDirectory), SegmentBytes: packBytes, DeferLoads: true,
 		ReplayFrom: checkpoint, Salvage: true, ShouldPace: s.env.Background.IsServingCommits, IsSoleCopy: func() bool { return mayHoldSoleCopy(s.env) },
 		OnSkippedRecord: s.unindexed.addSkippedRecord,
 		OnDamage: func(pack uint64, err error) {
@@ -160,48 +165,17 @@ func (s *chunkStore) replayPacks(onDamage func(uint64, error)) error {
 	}
 	s.tracker = newAppendTracker(s.packs)
 	s.checkpoint.Store(s.tracker.observeSegment(0))
-	_, err = s.writeCheckpoint(s.checkpoint.Load())
+	nextCheckpoint, err := s.writeCheckpoint(s.checkpoint.Load())
+	if err == nil && nextCheckpoint > checkpoint+packsPerIndexFlush {
+		_, err = s.index.database.AsyncFlush()
+	}
 	return err
-}
-
-// verifyIndex reads the whole index. That verifies its checksums, computes the digests, and finds
-// the rows that point to a missing or shortened pack.
-func (s *chunkStore) verifyIndex(onDamage func(uint64, error)) error {
-	packSizes := map[uint64]int64{}
-	for _, pack := range s.packs.ListSegments() {
-		packSizes[pack.Number] = pack.Bytes
-		if pack.IsDamaged {
-			onDamage(pack.Number, fmt.Errorf("pack is truncated or has an invalid header: %w", wal.ErrCorrupt))
-		}
-	}
-	var dangling []chunkEntry
-	err := s.index.scanAll(func(entry chunkEntry) bool {
-		bucket := s.getBucket(entry.groupID, entry.id)
-		if entry.isDamaged {
-			s.addDamageCandidate(entry)
-		} else if entry.isPresent() {
-			bucket.addItem(entry.id)
-			s.countStoredBytes([]chunkEntry{entry})
-			if int64(entry.position.Offset)+wal.RecordOverheadBytes+int64(entry.position.Length) > packSizes[entry.position.Segment] {
-				dangling = append(dangling, entry)
-			}
-		}
-		return true
-	})
-	if err != nil {
-		return err
-	}
-	for _, entry := range dangling {
-		if err := s.markDamaged(entry, fmt.Errorf("pack %d is missing or short: %w", entry.position.Segment, wal.ErrCorrupt)); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // close waits for the store's users. It checkpoints the index if it can, which spares the next
 // start a replay.
 func (s *chunkStore) close() error {
+	s.tasks.Stop()
 	s.users.Wait()
 	packs := s.packs.ListSegments()
 	err := s.packs.Close()

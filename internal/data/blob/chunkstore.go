@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/base/lifetime"
 	"github.com/palisade-docs/quire/internal/cluster/environment"
 	"github.com/palisade-docs/quire/internal/data/blob/blobpb"
 	"github.com/palisade-docs/quire/internal/storage/disk"
@@ -32,6 +33,11 @@ type chunkStore struct {
 	onDamage   func(groupID uint64, id itemID, err error)
 	unindexed  unindexedSegments
 	sweepProof sweepProof
+	// tasks runs the verification. verificationEnded is closed once isVerified is set, the index has failed or the store closes.
+	tasks             *lifetime.Group
+	verificationEnded chan struct{}
+	isVerified        atomic.Bool
+	garbage           garbageEstimates
 	// checkpoint is the last argument of writeCheckpoint.
 	checkpoint atomic.Uint64
 	// mayHaveGarbage is set when an index row stops pointing to a pack record.
@@ -185,34 +191,44 @@ func (s *chunkStore) getDigests(groupID uint64) ([]*blobpb.Digest, error) {
 	s.mutex.Unlock()
 	var digests []*blobpb.Digest
 	for number, bucket := range buckets {
-		s.mutex.Lock()
-		current := *bucket
-		s.mutex.Unlock()
-		if current.computedAt != current.changeCount {
-			current.digest, current.byteCount = digest{}, 0
-			start, end := getBucketBounds(number)
-			err := s.index.scanGroup(groupID, start, end, func(entry chunkEntry) bool {
-				if entry.isPresent() {
-					current.addItem(entry.id)
-					current.byteCount += uint64(entry.position.Length)
-				}
-				return true
-			})
-			if err != nil {
-				return nil, err
-			}
-			s.mutex.Lock()
-			if s.buckets[groupID][number] == bucket {
-				s.groupBytes[groupID] += current.byteCount - bucket.byteCount
-			}
-			bucket.digest, bucket.computedAt, bucket.byteCount = current.digest, current.changeCount, current.byteCount
-			s.mutex.Unlock()
+		current, err := s.computeBucket(groupID, number, bucket, func(chunkEntry) {})
+		if err != nil {
+			return nil, err
 		}
 		if current.itemCount > 0 {
 			digests = append(digests, current.encode(number))
 		}
 	}
 	return sortDigests(digests), s.index.checkError(nil)
+}
+
+// computeBucket returns a copy of bucket whose digest is current. If that needs a scan, it calls visit for each row.
+func (s *chunkStore) computeBucket(groupID, number uint64, bucket *chunkBucket, visit func(chunkEntry)) (chunkBucket, error) {
+	s.mutex.Lock()
+	current := *bucket
+	s.mutex.Unlock()
+	if current.computedAt == current.changeCount {
+		return current, nil
+	}
+	current.digest, current.byteCount = digest{}, 0
+	start, end := getBucketBounds(number)
+	err := s.index.scanGroup(groupID, start, end, func(entry chunkEntry) bool {
+		if visit(entry); entry.isPresent() {
+			current.addItem(entry.id)
+			current.byteCount += uint64(entry.position.Length)
+		}
+		return true
+	})
+	if err != nil {
+		return current, err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.buckets[groupID][number] == bucket {
+		s.groupBytes[groupID] += current.byteCount - bucket.byteCount
+	}
+	bucket.digest, bucket.computedAt, bucket.byteCount = current.digest, current.changeCount, current.byteCount
+	return current, nil
 }
 
 func (s *chunkStore) listItems(groupID uint64, start itemID) ([]itemID, error) {
@@ -260,6 +276,6 @@ func (s *chunkStore) dropGroup(groupID uint64) error {
 	if !exists {
 		return nil
 	}
-	defer s.mayHaveGarbage.Store(true)
+	defer s.noteUnknownGarbage()
 	return s.index.deleteGroup(groupID)
 }

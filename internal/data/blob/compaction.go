@@ -3,6 +3,7 @@ package blob
 import (
 	"cmp"
 	"context"
+	"maps"
 	"slices"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
@@ -23,25 +24,10 @@ const (
 	maxCompactionEntries = 1 << 19
 )
 
-// packUsage is the part of a pack that index rows point to.
-type packUsage struct {
-	wal.SegmentInfo
-	liveBytes  int64
-	entryCount int
-	// isUnindexed says that the pack may have further chunks, so it is never removed.
-	isUnindexed bool
-}
-
-func (u packUsage) isSparse(livePercent int64) bool {
-	if u.isUnindexed {
-		// With its readable chunks elsewhere, an operator can remove the file.
-		return u.entryCount > 0 && livePercent != fullDiskMaxLivePercent
-	}
-	recordBytes := u.Bytes - wal.SegmentOverheadBytes
-	if livePercent == anyGarbagePercent {
-		return u.IsDamaged || u.liveBytes < recordBytes
-	}
-	return u.IsDamaged || u.liveBytes*100 <= recordBytes*livePercent
+// noteUnknownGarbage makes the next compaction scan the index.
+func (s *chunkStore) noteUnknownGarbage() {
+	s.garbage.discardEstimates()
+	s.mayHaveGarbage.Store(true)
 }
 
 // compactPacks moves the live chunks out of the packs with at most livePercent, and removes those packs.
@@ -55,6 +41,10 @@ func (s *chunkStore) compactPacks(ctx context.Context, livePercent int64) error 
 	// The margin covers a disk that hovers around its reserve as logs grow and shrink.
 	if usage := s.env.Disk.GetUsage(); usage.AvailBytes < 2*disk.GetReservedBytes(usage) {
 		livePercent = fullDiskMaxLivePercent
+	}
+	// Each sweep requests such a compaction, and the quiet one that follows corrects the estimates.
+	if livePercent == maxLivePercent && len(s.unindexed.listRetainedSegments()) == 0 && !s.garbage.mayHaveSparsePack(s.packs.ListSegments(), livePercent) {
+		return nil
 	}
 	hasMore := s.mayHaveGarbage.Swap(false) || livePercent > s.compactedPercent
 	for mayRotate := true; hasMore; mayRotate = false {
@@ -73,12 +63,14 @@ func (s *chunkStore) runCompactionRound(ctx context.Context, livePercent int64, 
 	packs := s.packs.ListSegments()
 	// From here on, no index row starts to point to a pack below indexedBelow.
 	indexedBelow := s.tracker.observeSegment(packs[len(packs)-1].Number)
-	usages, err := s.measurePacks(packs)
+	usagesByNumber, err := s.measurePacks(ctx, packs)
 	if err != nil {
 		return false, err
 	}
-	active := usages[len(usages)-1]
-	slices.SortFunc(usages, func(a, b packUsage) int { return cmp.Compare(a.liveBytes, b.liveBytes) })
+	active := usagesByNumber[packs[len(packs)-1].Number]
+	usages := slices.SortedFunc(maps.Values(usagesByNumber), func(a, b *packUsage) int {
+		return cmp.Or(cmp.Compare(a.liveBytes, b.liveBytes), cmp.Compare(a.Number, b.Number))
+	})
 	var victims []packUsage
 	entryCount := 0
 	for _, usage := range usages {
@@ -89,7 +81,7 @@ func (s *chunkStore) runCompactionRound(ctx context.Context, livePercent int64, 
 		case entryCount >= maxCompactionEntries:
 			hasMore = true
 		default:
-			victims, entryCount = append(victims, usage), entryCount+usage.entryCount
+			victims, entryCount = append(victims, *usage), entryCount+usage.entryCount
 		}
 	}
 	if err := s.removePacks(ctx, victims); err != nil {
@@ -104,22 +96,35 @@ func (s *chunkStore) runCompactionRound(ctx context.Context, livePercent int64, 
 	return hasMore, nil
 }
 
-func (s *chunkStore) measurePacks(packs []wal.SegmentInfo) ([]packUsage, error) {
-	usages := make([]packUsage, len(packs))
-	usagesByNumber := make(map[uint64]*packUsage, len(packs))
-	unindexed := s.unindexed.listRetainedSegments()
-	for index, pack := range packs {
-		usages[index].SegmentInfo = pack
-		_, usages[index].isUnindexed = slices.BinarySearch(unindexed, pack.Number)
-		usagesByNumber[pack.Number] = &usages[index]
-	}
-	return usages, s.index.scanAll(func(entry chunkEntry) bool {
-		if usage := usagesByNumber[entry.position.Segment]; usage != nil {
-			usage.liveBytes += wal.RecordOverheadBytes + int64(entry.position.Length)
-			usage.entryCount++
+func (s *chunkStore) measurePacks(ctx context.Context, packs []wal.SegmentInfo) (packUsages, error) {
+	usages := newPackUsages(packs)
+	for _, number := range s.unindexed.listRetainedSegments() {
+		if usage := usages[number]; usage != nil {
+			usage.isUnindexed = true
 		}
-		return true
+	}
+	// The scan may miss what becomes garbage meanwhile, so that is counted on top of its result.
+	s.garbage.clearEstimates()
+	if err := s.scanIndexPaced(ctx, func(entry chunkEntry) { usages.addEntry(entry) }); err != nil {
+		s.garbage.discardEstimates()
+		return nil, err
+	}
+	s.garbage.addMeasurements(usages)
+	return usages, nil
+}
+
+// scanIndexPaced visits all rows, at the rate of maintenance.
+func (s *chunkStore) scanIndexPaced(ctx context.Context, visit func(chunkEntry)) error {
+	var waitErr error
+	rowCount := 0
+	err := s.index.scanAll(func(entry chunkEntry) bool {
+		visit(entry)
+		if rowCount++; rowCount%listPageItems == 0 {
+			waitErr = s.env.Background.Maintenance.WaitForBytes(ctx, listPageItems*chunkKeyBytes)
+		}
+		return waitErr == nil
 	})
+	return cmp.Or(err, waitErr)
 }
 
 // removePacks handles the victims in order, so that the emptiest free the space for the others' copies.
@@ -132,11 +137,10 @@ func (s *chunkStore) removePacks(ctx context.Context, victims []packUsage) error
 	for _, victim := range victims {
 		entriesByPack[victim.Number] = make([]chunkEntry, 0, victim.entryCount)
 	}
-	err := s.index.scanAll(func(entry chunkEntry) bool {
+	err := s.scanIndexPaced(ctx, func(entry chunkEntry) {
 		if entries, isVictim := entriesByPack[entry.position.Segment]; isVictim {
 			entriesByPack[entry.position.Segment] = append(entries, entry)
 		}
-		return true
 	})
 	if err != nil {
 		return err

@@ -12,6 +12,8 @@
 //   - That holds only for members that have lost nothing. A member is unverified from its start and from
 //     any damage, until it has compared with that many verified members, or with all members. It counts
 //     as a verified source of a group that is newer than both.
+//   - A started holder reads and stores items at once. It confirms no inventory, handoff, audit or erasure, and deletes no
+//     chunk, until it has verified its chunk index against its packs.
 //   - Every read verifies a checksum. A damaged copy is fetched again and never sent. It is kept until
 //     then, because the error may be transient. One holder's "missing" is never final.
 //   - An item is deleted only by a sweep, by the bundle floor, or when its holder has left the group

@@ -152,7 +152,7 @@ func (h *Holder) checkSpace(request *blobpb.PutRequest) error {
 // storeAtOnce stores the items of request, which have byteCount bytes, and records the latency.
 func (h *Holder) storeAtOnce(request *blobpb.PutRequest, byteCount int) error {
 	startTime := time.Now()
-	if err := h.useInventory(request.Kind, func(store inventory) error { return store.storeItems(request.GroupId, request.Items) }); err != nil {
+	if err := h.useUnverifiedInventory(request.Kind, func(store inventory) error { return store.storeItems(request.GroupId, request.Items) }); err != nil {
 		return err
 	}
 	source, elapsed := throttle.SourceChunkSync, time.Since(startTime)
@@ -250,7 +250,7 @@ func (h *Holder) handleFetch(ctx context.Context, request *blobpb.FetchRequest) 
 // readItems reads the items of a prefix of ids, which ends with the item that reaches maxBytes.
 func (h *Holder) readItems(groupID uint64, kind blobpb.Kind, ids []itemID, maxBytes int) (*blobpb.FetchResponse, error) {
 	response := &blobpb.FetchResponse{}
-	err := h.useInventory(kind, func(store inventory) error {
+	err := h.useUnverifiedInventory(kind, func(store inventory) error {
 		for byteCount := 0; int(response.ExaminedCount) < len(ids) && byteCount < maxBytes; response.ExaminedCount++ {
 			item, err := store.readItem(groupID, ids[response.ExaminedCount])
 			if err != nil {

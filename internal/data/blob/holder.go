@@ -42,6 +42,9 @@ type Holder struct {
 	// unindexedQuorumLock is a semaphore that serializes its updates, and is acquired before mutex.
 	unindexedQuorum     atomic.Uint32
 	unindexedQuorumLock chan struct{}
+	// startQuorum is the lowest write quorum at the holder's start, which applies to the damage that its verification finds.
+	// Afterward it is math.MaxUint32.
+	startQuorum atomic.Uint32
 	// hadUnindexedSegments means that the previous process ended with such data. It is constant after OpenHolder.
 	hadUnindexedSegments bool
 
@@ -86,6 +89,7 @@ func OpenHolder(env environment.Environment, directory string) (*Holder, error) 
 	h.tasks.Start(h.maintainChunks)
 	h.tasks.Start(h.scrubPeriodically)
 	h.tasks.Start(h.runRereads)
+	h.tasks.Start(h.expireStartQuorum)
 	return h, nil
 }
 
@@ -136,8 +140,19 @@ func (h *Holder) closeChunks() error {
 	return chunks.close()
 }
 
-// useChunks runs operation with the chunk store, which stays open meanwhile.
+// useChunks runs operation with the chunk store, if that is verified.
 func (h *Holder) useChunks(operation func(*chunkStore) error) error {
+	return h.useUnverifiedChunks(func(chunks *chunkStore) error {
+		if !chunks.isVerified.Load() {
+			return errIndexUnverified
+		}
+		return operation(chunks)
+	})
+}
+
+// useUnverifiedChunks runs operation with the chunk store, which stays open meanwhile. operation may read and store chunks,
+// and list the groups. It must not take a row for a readable chunk, nor the absence of known damage for an intact store.
+func (h *Holder) useUnverifiedChunks(operation func(*chunkStore) error) error {
 	h.mutex.Lock()
 	chunks := h.chunks
 	if chunks == nil {
@@ -162,6 +177,14 @@ func (h *Holder) useInventory(kind blobpb.Kind, operation func(inventory) error)
 	}
 }
 
+// useUnverifiedInventory is useInventory under the rules of useUnverifiedChunks.
+func (h *Holder) useUnverifiedInventory(kind blobpb.Kind, operation func(inventory) error) error {
+	if kind == blobpb.Kind_KIND_CHUNK {
+		return h.useUnverifiedChunks(func(chunks *chunkStore) error { return operation(chunks) })
+	}
+	return h.useInventory(kind, operation)
+}
+
 // maintainChunks rebuilds a damaged index, and frees the space of swept chunks and dropped groups.
 func (h *Holder) maintainChunks(ctx context.Context) {
 	// quiet fires once no garbage has appeared, and no compaction has failed, for two read windows.
@@ -180,7 +203,7 @@ func (h *Holder) maintainChunks(ctx context.Context) {
 			quiet = startTimer()
 		}
 	}
-	for {
+	for h.waitForVerification(ctx) {
 		select {
 		case <-ctx.Done():
 			return
@@ -194,7 +217,7 @@ func (h *Holder) maintainChunks(ctx context.Context) {
 		case <-quiet:
 			compactPacks(quietMaxLivePercent)
 		case <-h.indexDamaged:
-			if !errors.Is(h.useChunks(func(chunks *chunkStore) error { return chunks.index.checkError(nil) }), errIndexDamaged) {
+			if !errors.Is(h.useUnverifiedChunks(func(chunks *chunkStore) error { return chunks.index.checkError(nil) }), errIndexDamaged) {
 				continue // The damaged index has been replaced already, or the node is stopping.
 			}
 			if err := h.closeChunks(); err != nil {

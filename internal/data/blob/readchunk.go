@@ -131,7 +131,7 @@ func (c *Client) GetChunk(ctx context.Context, ref object.ChunkRef) ([]byte, err
 	id := convertChunkID(ref.ID)
 	if c.local != nil && !c.env.Disk.IsStalled() && c.local.isAssigned(c.local.findGroup(ref.GroupID)) {
 		item, err := disk.RunRead(c.env.Disk, func() (item *blobpb.Item, err error) {
-			err = c.local.useChunks(func(chunks *chunkStore) (err error) {
+			err = c.local.useUnverifiedChunks(func(chunks *chunkStore) (err error) {
 				item, err = chunks.readItem(ref.GroupID, id)
 				return err
 			})

@@ -198,7 +198,7 @@ func (h *Holder) handleFetchChunks(ctx context.Context, request *blobpb.FetchChu
 	}
 	defer h.chunkAdmission.reads.Release(ticket)
 	response := &blobpb.FetchChunksResponse{}
-	return response, h.useChunks(func(store *chunkStore) error {
+	return response, h.useUnverifiedChunks(func(store *chunkStore) error {
 		entries, err := store.index.findEntries(request.GroupIds, ids, lease.Acquire)
 		if err != nil {
 			return err

@@ -67,7 +67,8 @@ func (h *Holder) FillReport(report *topologypb.NodeReport) {
 	report.CopiedGroups, report.EmptyGroups, report.IncompleteGroups, report.UnverifiedGroups, report.HandedOffGroups = nil, nil, nil, nil, nil
 	report.UnreadableItemCount, report.UnindexedSegmentCount = 0, uint64(h.countUnindexedSegments())
 	report.UnindexedQuorum, report.SurplusGroups, report.AuditedGroups = h.unindexedQuorum.Load(), nil, nil
-	if h.chunks != nil {
+	isVerified := h.chunks != nil && !h.isVerifying()
+	if report.GroupBytes, report.IsVerifyingChunks = nil, !isVerified; isVerified {
 		report.GroupBytes = h.chunks.getGroupBytes()
 	}
 	for _, state := range h.groups {
@@ -94,7 +95,7 @@ func (h *Holder) FillReport(report *topologypb.NodeReport) {
 		if (state == nil || state.verificationID == 0) && h.isAssigned(group) {
 			report.UnverifiedGroups = append(report.UnverifiedGroups, group.Id)
 		}
-		if (state == nil && report.UnindexedSegmentCount == 0 || state != nil && state.handoffEpoch == group.Epoch) && slices.Contains(group.PendingHandoffs, h.env.NodeID) {
+		if (state == nil && isVerified && report.UnindexedSegmentCount == 0 || state != nil && state.handoffEpoch == group.Epoch) && slices.Contains(group.PendingHandoffs, h.env.NodeID) {
 			report.HandedOffGroups = append(report.HandedOffGroups, &topologypb.GroupEpoch{GroupId: group.Id, Epoch: group.Epoch})
 		}
 	}
@@ -158,7 +159,7 @@ func (h *Holder) startGroups(clusterMap *topology.Map) {
 	var groupIDs []uint64
 	for _, kind := range itemKinds {
 		// The chunks are unavailable only during a rebuild; a later map finds their groups.
-		_ = h.useInventory(kind, func(store inventory) error {
+		_ = h.useUnverifiedInventory(kind, func(store inventory) error {
 			groupIDs = append(groupIDs, store.listGroups()...)
 			return nil
 		})
@@ -191,7 +192,7 @@ func (h *Holder) startGroups(clusterMap *topology.Map) {
 // off and deletes it.
 func (h *Holder) maintainGroup(ctx context.Context, groupID uint64, state *groupState) {
 	retryDelay := minComparisonDelay
-	for {
+	for h.waitForVerification(ctx) {
 		clusterMap := h.env.View.GetState().Map
 		group := clusterMap.FindBlobGroup(groupID)
 		startTime := time.Now()

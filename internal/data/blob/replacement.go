@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/base/lifetime"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/storage/durable"
@@ -36,7 +37,23 @@ func (h *Holder) loadUnindexedQuorum() error {
 		h.unindexedQuorum.Store(uint32(max(quorum, 1)))
 		h.hadUnindexedSegments = true
 	}
+	h.startQuorum.Store(math.MaxUint32)
+	for _, group := range h.env.View.GetState().Map.BlobGroups {
+		h.startQuorum.Store(min(h.startQuorum.Load(), group.WriteQuorum))
+	}
 	return h.updateUnindexedQuorum(math.MaxUint32)
+}
+
+// expireStartQuorum stores h.startQuorum if the first successful verification has found damage.
+func (h *Holder) expireStartQuorum(ctx context.Context) {
+	for h.waitForVerification(ctx) {
+		if h.useChunks(func(*chunkStore) error { return nil }) == nil {
+			h.updateUnindexedQuorumOrStop(ctx)
+			h.startQuorum.Store(math.MaxUint32)
+			return
+		}
+		lifetime.Sleep(ctx, healthPollInterval) // The index is being rebuilt.
+	}
 }
 
 // updateUnindexedQuorum stores the current write quorum, or maxQuorum if that is lower, while the node has unindexed segments, or damaged items,
@@ -50,7 +67,8 @@ func (h *Holder) updateUnindexedQuorum(maxQuorum uint32) error {
 
 func (h *Holder) updateUnindexedQuorumLocked(maxQuorum uint32) error {
 	h.mutex.Lock()
-	hasSegments, chunks := h.countUnindexedSegments() > 0, h.chunks
+	hasSegments, chunks, isVerifying := h.countUnindexedSegments() > 0, h.chunks, h.isVerifying()
+	maxQuorum = min(maxQuorum, h.startQuorum.Load())
 	h.mutex.Unlock()
 	storedQuorum, hasItems := h.unindexedQuorum.Load(), h.hasDamagedItems()
 	if isRebuilding := chunks == nil; isRebuilding || !hasSegments && !hasItems && storedQuorum == 0 {
@@ -58,7 +76,7 @@ func (h *Holder) updateUnindexedQuorumLocked(maxQuorum uint32) error {
 	}
 	path := h.env.FS.PathJoin(h.directory, unindexedQuorumFileName)
 	if !hasSegments && !hasItems {
-		if !h.areRereadItemsSent() {
+		if isVerifying || !h.areRereadItemsSent() {
 			return nil
 		}
 		h.unindexedQuorum.Store(0)

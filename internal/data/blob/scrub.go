@@ -56,6 +56,9 @@ func (h *Holder) scrubPeriodically(ctx context.Context) {
 			cursor, limiter = scrubCursor{}, nil
 		case <-time.After(delay):
 		}
+		if !h.waitForVerification(ctx) {
+			return
+		}
 		savedTime = time.Now()
 		err := h.scrubFrom(ctx, cursor, limiter, func(next scrubCursor) {
 			if cursor = next; time.Since(savedTime) >= scrubCursorInterval {

@@ -67,6 +67,7 @@ func (s *chunkStore) sweepRange(ctx context.Context, groupID, leaseFloor uint64,
 					return chunkEntry{}, false
 				}
 				sweptCount++
+				s.garbage.addDeadEntry(entries[index])
 				return chunkEntry{groupID: groupID, id: entries[index].id, sweptAt: leaseFloor}, true
 			})
 			s.invalidateDigests(entries)

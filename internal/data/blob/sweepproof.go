@@ -72,7 +72,7 @@ func (h *Holder) applySweepProof() {
 		}
 		if len(proof.completeBelow) > 0 {
 			chunks.unindexed.removeAllSegments()
-			chunks.mayHaveGarbage.Store(true)
+			chunks.noteUnknownGarbage()
 		}
 		return nil
 	})

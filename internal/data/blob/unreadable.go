@@ -42,9 +42,10 @@ func (h *Holder) hasUnreadableData(groupID uint64) bool {
 	return err != nil || counts != unreadableCounts{}
 }
 
+// hasDamagedItems omits the damage that a running verification has yet to find.
 func (h *Holder) hasDamagedItems() (isFound bool) {
 	for _, kind := range itemKinds {
-		err := h.useInventory(kind, func(store inventory) error {
+		err := h.useUnverifiedInventory(kind, func(store inventory) error {
 			isFound = isFound || slices.ContainsFunc(store.listGroups(), func(groupID uint64) bool {
 				ids, err := store.listDamagedItems(groupID)
 				return len(ids) > 0 || err != nil
@@ -68,7 +69,7 @@ func (h *Holder) countUnindexedSegments() int {
 
 // runRereads calls rereadInventory for as long as the node has unreadable data.
 func (h *Holder) runRereads(ctx context.Context) {
-	for h.rereadRequested.Wait(ctx) {
+	for h.rereadRequested.Wait(ctx) && h.waitForVerification(ctx) {
 		for delay, hasMore := minRereadDelay, true; hasMore && lifetime.Sleep(ctx, delay); delay = min(2*delay, maxRereadDelay) {
 			hasMore = false
 			h.applySweepProof()

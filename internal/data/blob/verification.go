@@ -71,6 +71,8 @@ func (h *Holder) handleGetVerification(ctx context.Context, request *blobpb.GetV
 	response.UnindexedQuorum = h.unindexedQuorum.Load()
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
+	// A comparison proceeds without a stalled member, and asks it again later.
+	response.IsDiskStalled = response.IsDiskStalled || h.isVerifying()
 	response.VerificationId = h.getSourceVerificationID(request.GroupId)
 	return response, nil
 }

@@ -49,7 +49,7 @@ type SegmentInfo struct {
 	Number uint64
 	Bytes  int64
 	// IsDamaged says that Open found an invalid header, or a file shorter than Bytes. Open checks
-	// these even in a segment that it does not replay.
+	// these even in a segment that it does not replay, unless Options.DeferLoads is set.
 	IsDamaged bool
 }
 
@@ -64,6 +64,9 @@ type Options struct {
 	Recycle bool
 	// ReplayFrom makes Open replay only the segments with at least this number.
 	ReplayFrom uint64
+	// DeferLoads makes Open skip the files below ReplayFrom, except the last. Each is loaded by its first read or by LoadSegment,
+	// and until then is listed as damaged and without bytes. It excludes HeaderCopyPath.
+	DeferLoads bool
 	// SkipReplay makes Open replay no segment, for a caller that uses ScanSegment instead.
 	SkipReplay bool
 	// OnDamage is called when Open finds corruption other than a torn tail; the rest of that segment
@@ -387,7 +390,7 @@ func (l *Log) ListSegments() []SegmentInfo {
 	defer l.mutex.Unlock()
 	infos := make([]SegmentInfo, len(l.segments))
 	for index, segment := range l.segments {
-		infos[index] = SegmentInfo{Number: segment.header.number, Bytes: int64(segment.length), IsDamaged: segment.headerErr != nil || segment.isTruncated}
+		infos[index] = segment.getInfo()
 	}
 	return infos
 }

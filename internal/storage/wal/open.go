@@ -39,7 +39,9 @@ func Open(options Options, replay func(position Position, payload []byte) error)
 	}
 	nextNumber := max(options.ReplayFrom, 1)
 	for index, number := range numbers {
-		if err := l.recoverSegment(number, index == len(numbers)-1, headerCopies[number], replay); err != nil {
+		if isLast := index == len(numbers)-1; options.DeferLoads && number < options.ReplayFrom && !isLast {
+			l.segments = append(l.segments, newUnloadedSegment(number))
+		} else if err := l.recoverSegment(number, isLast, headerCopies[number], replay); err != nil {
 			return nil, fmt.Errorf("open log %s: %w", options.Directory, err)
 		}
 		nextNumber = max(nextNumber, number+1)
@@ -76,7 +78,6 @@ func (l *Log) listFiles() ([]uint64, error) {
 	if err != nil {
 		return nil, err
 	}
-	slices.Sort(names)
 	var numbers []uint64
 	for _, name := range names {
 		suffix := path.Ext(name)
@@ -97,6 +98,7 @@ func (l *Log) listFiles() ([]uint64, error) {
 		}
 	}
 	slices.Sort(numbers)
+	slices.Sort(l.sparePaths)
 	return numbers, nil
 }
 
@@ -203,14 +205,12 @@ func (l *Log) repeatRecovery(target *segment) error {
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if target.needsRecovery = loaded.needsRecovery; loaded.headerErr != nil {
-		return loaded.headerErr
+	// loadDeferredSegment may have succeeded meanwhile.
+	if !target.needsRecovery {
+		return nil
 	}
-	if target.headerErr != nil {
-		target.seed, target.headerErr = loaded.seed, nil
-	}
-	target.length, target.isTruncated = loaded.length, loaded.isTruncated
-	return nil
+	target.adoptRecovery(loaded)
+	return loaded.headerErr
 }
 
 // closeSegment makes the records of a segment durable, and then its final length, unless a read returned

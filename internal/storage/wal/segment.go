@@ -37,6 +37,8 @@ type segment struct {
 	isTruncated bool
 	// needsRecovery is set if EIO has determined headerErr or length.
 	needsRecovery bool
+	// isUnloaded is set, with needsRecovery and headerErr, until the first load of a segment that Open has skipped.
+	isUnloaded bool
 
 	length         uint32
 	file           vfs.File
@@ -44,6 +46,22 @@ type segment struct {
 	isRemoved      bool
 	// hasDamagedRecord excludes the file from recycling, since it may have an unreadable sector.
 	hasDamagedRecord bool
+}
+
+func (s *segment) getInfo() SegmentInfo {
+	return SegmentInfo{Number: s.header.number, Bytes: int64(s.length), IsDamaged: s.headerErr != nil || s.isTruncated}
+}
+
+// adoptRecovery takes the result of a later load of the file. The caller holds Log.mutex.
+func (s *segment) adoptRecovery(loaded *segment) {
+	s.needsRecovery = loaded.needsRecovery
+	if loaded.headerErr != nil && !s.isUnloaded {
+		return
+	}
+	if s.headerErr != nil {
+		s.seed, s.headerErr = loaded.seed, loaded.headerErr
+	}
+	s.length, s.isTruncated, s.isUnloaded = loaded.length, loaded.isTruncated, false
 }
 
 func (l *Log) getPath(number uint64, suffix string) string {
@@ -131,8 +149,12 @@ func (l *Log) acquireSegment(number uint64, needsExactLength bool) (*segment, ui
 	target := l.segments[index]
 	target.referenceCount++
 	if target.needsRecovery && (needsExactLength || target.headerErr != nil) {
+		load := l.repeatRecovery
+		if target.isUnloaded {
+			load = l.loadDeferredSegment
+		}
 		l.mutex.Unlock()
-		if err := l.repeatRecovery(target); err != nil {
+		if err := load(target); err != nil {
 			return nil, 0, l.releaseSegment(target, durable.ClassifyReadError(err, ErrCorrupt))
 		}
 		l.mutex.Lock()

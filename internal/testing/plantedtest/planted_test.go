@@ -104,6 +104,36 @@ var defects = []defect{
 		"cluster/heartbeat", "TestOwnPauseMakesNoMemberDownAndGrantsNoMajority", `expected a refusal`,
 	},
 	{
+		"confirm_handoff_from_unverified_index",
+		"data/blob/handlers.go", "h.useInventory(kind, operation)", "h.useUnverifiedInventory(kind, operation)",
+		"data/blob", "TestDrainKeepsTheOnlyCopyBesideAnUnverifiedMember", `released the group to an unverified member`,
+	},
+	{
+		"audit_with_unverified_index",
+		"data/blob/holder.go", "if !chunks.isVerified.Load() {", "if false {",
+		"data/blob", "TestUnverifiedHolderConfirmsNoChunkOfAMissingPack", `the request for audit returned error <nil>`,
+	},
+	{
+		"start_without_stored_groups",
+		"data/blob/chunkindex.go", "visit(entry.groupID)", "_ = visit",
+		"data/blob", "TestUnverifiedFormerMemberReportsNoHandoff", `expected a surplus group and no handoff`,
+	},
+	{
+		"trust_rows_in_new_packs",
+		"data/blob/indexverification.go", "entry.position.Segment >= firstNewPack || usage", "entry.position.Segment >= firstNewPack:\ncase usage",
+		"data/blob", "TestRowsOfAMissingPackAreFoundInsideItsSuccessor", `FAIL: TestRowsOfAMissingPack`,
+	},
+	{
+		"erase_by_estimate",
+		"data/blob/compaction.go", "if livePercent == maxLivePercent && len(", "if livePercent = min(livePercent, maxLivePercent); len(",
+		"data/blob", "TestErasureAndCompactionWaitForTheVerification", `has the purged chunk after the erasure`,
+	},
+	{
+		"forget_quorum_of_start",
+		"data/blob/replacement.go", "maxQuorum = min(maxQuorum, h.startQuorum.Load())", "",
+		"data/blob", "TestDamageThatTheVerificationFindsHasTheQuorumOfTheStart", `the unindexed quorum is 2`,
+	},
+	{
 		"trust_restarted_repair_source",
 		"data/blob/verification.go", "intersectsEveryQuorum(group, s.verifiedIDs)", "intersectsEveryQuorum(group, s.comparedIDs)",
 		"testing/healtest", "TestNodeWithTheOnlyCopyIsNotRemoved", `expected a refusal`,

@@ -2947,6 +2947,8 @@ type NodeReport struct {
 	SurplusGroups []uint64 `protobuf:"varint,96,rep,packed,name=surplus_groups,json=surplusGroups,proto3" json:"surplus_groups,omitempty"`
 	// The bytes of the node's chunks, by group. Deletions show within minutes.
 	GroupBytes map[uint64]uint64 `protobuf:"bytes,180,rep,name=group_bytes,json=groupBytes,proto3" json:"group_bytes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	// The node has not verified its chunk index since it opened it, so group_bytes is empty.
+	IsVerifyingChunks bool `protobuf:"varint,181,opt,name=is_verifying_chunks,json=isVerifyingChunks,proto3" json:"is_verifying_chunks,omitempty"`
 	// The advertised addresses of the nodes in --join. Only a node with needs_seed reports them.
 	Seeds []string `protobuf:"bytes,97,rep,name=seeds,proto3" json:"seeds,omitempty"`
 	// The advertised addresses for Identity.unused_seeds. An old image of the node may not wait for them.
@@ -3334,6 +3336,13 @@ func (x *NodeReport) GetGroupBytes() map[uint64]uint64 {
 		return x.GroupBytes
 	}
 	return nil
+}
+
+func (x *NodeReport) GetIsVerifyingChunks() bool {
+	if x != nil {
+		return x.IsVerifyingChunks
+	}
+	return false
 }
 
 func (x *NodeReport) GetSeeds() []string {
@@ -4302,7 +4311,8 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\x10is_replica_stuck\x18_ \x01(\bR\x0eisReplicaStuck\x12%\n" +
 	"\x0esurplus_groups\x18` \x03(\x04R\rsurplusGroups\x12U\n" +
 	"\vgroup_bytes\x18\xb4\x01 \x03(\v23.quire.internal.topology.NodeReport.GroupBytesEntryR\n" +
-	"groupBytes\x12\x14\n" +
+	"groupBytes\x12/\n" +
+	"\x13is_verifying_chunks\x18\xb5\x01 \x01(\bR\x11isVerifyingChunks\x12\x14\n" +
 	"\x05seeds\x18a \x03(\tR\x05seeds\x12!\n" +
 	"\funused_seeds\x18n \x03(\tR\vunusedSeeds\x12)\n" +
 	"\x10fenced_addresses\x18p \x03(\tR\x0ffencedAddresses\x12\x18\n" +

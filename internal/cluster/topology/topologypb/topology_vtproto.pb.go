@@ -916,6 +916,7 @@ func (m *NodeReport) CloneVT() *NodeReport {
 	r.UnindexedQuorum = m.UnindexedQuorum
 	r.IsStopping = m.IsStopping
 	r.IsReplicaStuck = m.IsReplicaStuck
+	r.IsVerifyingChunks = m.IsVerifyingChunks
 	r.BootId = m.BootId
 	r.SettledRecoveryDigest = m.SettledRecoveryDigest
 	if rhs := m.StoredKeys; rhs != nil {
@@ -3923,6 +3924,18 @@ func (m *NodeReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
+	if m.IsVerifyingChunks {
+		i--
+		if m.IsVerifyingChunks {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0xb
+		i--
+		dAtA[i] = 0xa8
+	}
 	if len(m.GroupBytes) > 0 {
 		for k := range m.GroupBytes {
 			v := m.GroupBytes[k]
@@ -6157,6 +6170,9 @@ func (m *NodeReport) SizeVT() (n int) {
 			mapEntrySize := 1 + protohelpers.SizeOfVarint(uint64(k)) + 1 + protohelpers.SizeOfVarint(uint64(v))
 			n += mapEntrySize + 2 + protohelpers.SizeOfVarint(uint64(mapEntrySize))
 		}
+	}
+	if m.IsVerifyingChunks {
+		n += 3
 	}
 	if m.SurplusRangeCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SurplusRangeCount))
@@ -14579,6 +14595,26 @@ func (m *NodeReport) UnmarshalVT(dAtA []byte) error {
 			}
 			m.GroupBytes[mapkey] = mapvalue
 			iNdEx = postIndex
+		case 181:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsVerifyingChunks", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsVerifyingChunks = bool(v != 0)
 		case 190:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SurplusRangeCount", wireType)
@@ -24168,6 +24204,26 @@ func (m *NodeReport) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.GroupBytes[mapkey] = mapvalue
 			iNdEx = postIndex
+		case 181:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsVerifyingChunks", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsVerifyingChunks = bool(v != 0)
 		case 190:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SurplusRangeCount", wireType)
