@@ -14,9 +14,16 @@ import (
 // Stored references name their blob group, so chunks move only with it. A cluster therefore adds groups as
 // its data grows, and moves whole groups until its disks are evenly full. See journal/byte-balance.md.
 const (
-	// A cluster has one group for each bytesPerGroup of chunks, until each node is in maxGroupsPerNode.
-	bytesPerGroup    = 16 << 20
-	maxGroupsPerNode = 12
+	// A cluster has one group for each bytesPerGroup of chunks, until each node is in balanceGroupsPerNode.
+	bytesPerGroup        = 16 << 20
+	balanceGroupsPerNode = 12
+	// Further groups spread a repair over more nodes. The cluster has one for each bytesPerRepairGroup, until each node is in
+	// maxGroupsPerNode or the map has maxRepairGroupCount. See journal/blob-group-count.md.
+	bytesPerRepairGroup = 256 << 20
+	maxGroupsPerNode    = 64
+	maxRepairGroupCount = 4096
+	// groupsPerCombination groups share their members before another combination of nodes gets one.
+	groupsPerCombination = balanceGroupsPerNode / blobGroupsPerNode
 	// Only balanceBytes moves a group of minLargeGroupBytes for balance, and it ignores smaller ones.
 	minLargeGroupBytes = bytesPerGroup / 4
 	// A group moves only between nodes whose fullness differs by minFullnessGap of the mean, and by minGapBytes.
@@ -50,10 +57,14 @@ func (p *planner) getGroupCountForBytes() int {
 	for _, set := range p.groups {
 		totalBytes += set.chunkBytes
 	}
-	return int(min(totalBytes/bytesPerGroup+1, uint64(maxGroupsPerNode*len(p.chunkPool.candidates)/p.chunkPool.copyCount)))
+	limitCount := func(groupBytes uint64, groupsPerNode int) int {
+		return int(min(totalBytes/groupBytes+1, uint64(groupsPerNode*len(p.chunkPool.candidates)/p.chunkPool.copyCount)))
+	}
+	return max(limitCount(bytesPerGroup, balanceGroupsPerNode), min(limitCount(bytesPerRepairGroup, maxGroupsPerNode), maxRepairGroupCount))
 }
 
-// addGroupsForBytes repeats the members of existing groups, so that no further set of nodes can lose data together.
+// addGroupsForBytes mostly repeats the members of existing groups, since each further combination of nodes can lose data together.
+// It adds combinations as the groups exceed balanceGroupsPerNode, so that a repair has more sources.
 func (p *planner) addGroupsForBytes() {
 	templates := filterItems(p.groups, func(set *replicaSet) bool {
 		return set.acceptsChunks() && set.group.AvoidedZone == "" && !set.isReserved && isEvery(set.members, (*member).acceptsData)
@@ -62,16 +73,36 @@ func (p *planner) addGroupsForBytes() {
 	if missingCount <= 0 || len(templates) == 0 {
 		return
 	}
-	counts := map[uint64]int{}
-	for _, set := range templates {
-		counts[getCombination(set.members)]++
+	type combination struct {
+		members    []*member
+		groupCount int
 	}
+	var combinations []*combination
+	combinationsByHash := map[uint64]*combination{}
+	countGroup := func(members []*member) {
+		hash := getCombination(members)
+		if combinationsByHash[hash] == nil {
+			combinationsByHash[hash] = &combination{members: members}
+			combinations = append(combinations, combinationsByHash[hash])
+		}
+		combinationsByHash[hash].groupCount++
+	}
+	for _, set := range templates {
+		countGroup(set.members)
+	}
+	pl := p.chunkPool
+	mayVary := pl.combinationCounts == nil && p.getGroupCountForBytes() > balanceGroupsPerNode*len(pl.candidates)/pl.copyCount &&
+		isEvery(pl.candidates, (*member).acceptsData)
 	for range missingCount {
-		rarest := slices.MinFunc(templates, func(a, b *replicaSet) int {
-			return counts[getCombination(a.members)] - counts[getCombination(b.members)]
-		})
-		counts[getCombination(rarest.members)]++
-		p.addGroup(&topologypb.BlobGroup{}, rarest.members)
+		rarest := slices.MinFunc(combinations, func(a, b *combination) int { return a.groupCount - b.groupCount })
+		members := rarest.members
+		if mayVary && rarest.groupCount >= groupsPerCombination {
+			members = nil
+		}
+		if !p.addGroup(&topologypb.BlobGroup{}, members) {
+			return
+		}
+		countGroup(p.groups[len(p.groups)-1].members)
 	}
 }
 

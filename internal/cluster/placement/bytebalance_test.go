@@ -82,3 +82,96 @@ func TestBytesMoveOnlyForALargeGapBetweenRunningNodes(t *testing.T) {
 		}
 	}
 }
+
+// reportGroupBytes makes each member of a regular group report groupBytes for it.
+func (m *model) reportGroupBytes(groupBytes uint64) {
+	for id, health := range m.input.Health {
+		health.Report.GroupBytes, health.Uptime = map[uint64]uint64{}, time.Hour
+		m.input.Health[id] = health
+	}
+	for _, group := range m.input.Map.BlobGroups {
+		for _, id := range group.Members {
+			if !group.IsForBundles && group.AvoidedZone == "" {
+				m.input.Health[id].Report.GroupBytes[group.Id] = groupBytes
+			}
+		}
+	}
+}
+
+func TestLargeNodesGetManyGroupsOnFewCombinations(t *testing.T) {
+	for _, testCase := range []struct{ nodeCount, minGroupsPerNode int }{{60, 56}, {300, 36}} {
+		t.Run(fmt.Sprint(testCase.nodeCount), func(t *testing.T) {
+			m := newModel(t, 1, testCase.nodeCount, 3, new(uint32(2)))
+			m.progressPercent = 100
+			m.settle()
+			m.reportGroupBytes(1 << 40)
+			next := PlanNextMap(m.input)
+			groupCounts, peers, combinations := map[uint64]int{}, map[uint64]map[uint64]bool{}, map[string]bool{}
+			groups := filterItems(next.BlobGroups, func(group *topologypb.BlobGroup) bool { return !group.IsForBundles && group.AvoidedZone == "" })
+			for _, group := range groups {
+				combinations[fmt.Sprint(group.Members)] = true
+				zones := map[string]bool{}
+				for _, id := range group.Members {
+					if groupCounts[id]++; peers[id] == nil {
+						peers[id] = map[uint64]bool{}
+					}
+					for _, peer := range subtractItems(group.Members, id) {
+						peers[id][peer] = true
+					}
+					zones[next.Nodes[id-1].Zone] = true
+				}
+				if len(zones) != 3 {
+					t.Fatalf("group %d is in zones %v, expected 3", group.Id, zones)
+				}
+			}
+			t.Logf("%d groups on %d combinations; the map grew from %d to %d bytes", len(groups), len(combinations), m.input.Map.SizeVT(), next.SizeVT())
+			if len(groups) > maxRepairGroupCount || len(combinations) > len(groups)/groupsPerCombination+1 {
+				t.Errorf("expected at most %d groups, and %d for each combination", maxRepairGroupCount, groupsPerCombination)
+			}
+			for id, count := range groupCounts {
+				if count < testCase.minGroupsPerNode || count > maxGroupsPerNode*9/8 || len(peers[id]) < count/groupsPerCombination {
+					t.Errorf("node %d has %d groups with %d peers, expected %d to %d groups, and a peer for every %d", id, count, len(peers[id]), testCase.minGroupsPerNode, maxGroupsPerNode*9/8, groupsPerCombination)
+				}
+			}
+		})
+	}
+}
+
+// After a restart of all nodes, no size is known. The groups would otherwise pass for empty and surplus.
+func TestGroupsOfUnknownSizeAreNeitherSealedNorMoved(t *testing.T) {
+	m := newModel(t, 1, 12, 3, new(uint32(1)))
+	m.progressPercent = 100
+	m.settle()
+	m.reportGroupBytes(1 << 40)
+	m.input.Map = PlanNextMap(m.input)
+	for _, isVerifying := range []bool{true, false} {
+		for _, health := range m.input.Health {
+			health.Report.GroupBytes, health.Report.IsVerifyingChunks = nil, isVerifying
+		}
+		isChanged := slices.ContainsFunc(PlanNextMap(m.input).BlobGroups, func(group *topologypb.BlobGroup) bool { return group.IsSealed || group.MoveEpoch != 0 })
+		if isChanged == isVerifying {
+			t.Errorf("isChanged is %t while isVerifying is %t", isChanged, isVerifying)
+		}
+	}
+}
+
+func BenchmarkPlanLargeNodes(b *testing.B) {
+	for _, nodeCount := range []int{300, 1000} {
+		m := newModel(b, 1, nodeCount, 3, new(uint32(2)))
+		m.progressPercent = 100
+		m.settle()
+		emptyMap := m.input.Map
+		for _, groupBytes := range []uint64{128 << 20, 1 << 40} {
+			m.input.Map = emptyMap
+			m.reportGroupBytes(groupBytes)
+			m.input.Map = PlanNextMap(m.input)
+			m.reportGroupBytes(groupBytes)
+			b.Run(fmt.Sprintf("nodes=%d/groups=%d", nodeCount, len(m.input.Map.BlobGroups)), func(b *testing.B) {
+				for b.Loop() {
+					PlanNextMap(m.input)
+				}
+				b.ReportMetric(float64(m.input.Map.SizeVT()), "map-bytes")
+			})
+		}
+	}
+}

@@ -196,7 +196,9 @@ func (s *chunkStore) getDigests(groupID uint64) ([]*blobpb.Digest, error) {
 			return nil, err
 		}
 		if current.itemCount > 0 {
-			digests = append(digests, current.encode(number))
+			encoded := current.encode(number)
+			encoded.ByteCount = current.byteCount
+			digests = append(digests, encoded)
 		}
 	}
 	return sortDigests(digests), s.index.checkError(nil)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
@@ -14,6 +15,7 @@ import (
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/data/blob/blobpb"
+	"github.com/palisade-docs/quire/internal/rpc/admission"
 	"github.com/palisade-docs/quire/internal/rpc/transport"
 	"github.com/palisade-docs/quire/internal/storage/disk"
 )
@@ -126,11 +128,14 @@ func (h *Holder) isRemoved(id topology.NodeID) bool {
 
 // inventoryCopier copies the items of one group and kind that the local node lacks from one member.
 type inventoryCopier struct {
-	holder *Holder
-	group  *topologypb.BlobGroup
-	state  *groupState
-	kind   blobpb.Kind
-	source *transport.Peer
+	holder   *Holder
+	group    *topologypb.BlobGroup
+	state    *groupState
+	kind     blobpb.Kind
+	source   *transport.Peer
+	sourceID topology.NodeID
+	// missingBytes estimates the size of the whole copy.
+	missingBytes uint64
 }
 
 // copyFromMember reports whether the inventory of member was verified throughout the copy, and whether it
@@ -142,7 +147,7 @@ func (h *Holder) copyFromMember(ctx context.Context, group *topologypb.BlobGroup
 		return false, false, err
 	}
 	for _, kind := range itemKinds {
-		copier := inventoryCopier{holder: h, group: group, state: state, kind: kind, source: source}
+		copier := inventoryCopier{holder: h, group: group, state: state, kind: kind, source: source, sourceID: member}
 		if err := copier.copyInventory(ctx); err != nil && before.IsDiskStalled {
 			return false, false, errors.Join(err, disk.ErrStalled)
 		} else if err != nil {
@@ -175,6 +180,8 @@ func (h *Holder) exchangeDigests(ctx context.Context, group *topologypb.BlobGrou
 func (c inventoryCopier) copyInventory(ctx context.Context) error {
 	local, remote, err := c.holder.exchangeDigests(ctx, c.group, c.kind, c.source)
 	buckets := findDifferingBuckets(local, remote)
+	c.missingBytes = estimateMissingBytes(local, remote)
+	defer c.holder.getCopyShare(c.group).RaiseFloor(c.missingBytes, copyTargetDuration)()
 	for index := 0; index < len(buckets) && err == nil; index++ {
 		err = c.copyBucket(ctx, buckets[index])
 	}
@@ -191,7 +198,7 @@ func (c inventoryCopier) copyBucket(ctx context.Context, bucket uint64) error {
 		}
 		ids, err := decodeItemIDs(page.Ids)
 		if err == nil {
-			err = c.holder.env.Background.Repair.WaitForBytes(ctx, len(page.Ids))
+			err = c.holder.getCopyShare(c.group).WaitForBytes(ctx, len(page.Ids))
 		}
 		if err == nil {
 			err = c.copyMissingItems(ctx, ids)
@@ -230,36 +237,46 @@ func (c inventoryCopier) copyMissingItems(ctx context.Context, ids []itemID) err
 		if usage := h.env.Disk.GetUsage(); c.kind == blobpb.Kind_KIND_CHUNK && disk.GetSpaceLevel(usage) != disk.SpaceAvailable {
 			return errcode.New(errcode.NoSpace, "node %d has %d free bytes, and copies no chunk", h.env.NodeID, usage.AvailBytes)
 		}
-		examinedCount, byteCount, err := c.copyItems(ctx, ids[:min(len(ids), fetchCount)], maxUnreservedBatchBytes)
-		if err == nil {
-			err = h.env.Background.Repair.WaitForBytes(ctx, byteCount)
+		ticket, err := h.copySlots.WaitForAdmission(ctx, admission.NewClassFlow(strconv.FormatUint(c.sourceID, 10), ""), admission.SlotCost)
+		if err != nil {
+			return err
+		}
+		step, err := c.copyItems(ctx, ids[:min(len(ids), fetchCount)], maxUnreservedBatchBytes)
+		if h.copySlots.Release(ticket); err == nil {
+			err = paceCopy(ctx, h.getCopyShare(c.group), step, c.missingBytes)
 		}
 		if err != nil {
 			return err
 		}
-		ids, fetchCount = ids[examinedCount:], max(1, examinedCount*targetFetchBytes/byteCount)
+		ids, fetchCount = ids[step.examinedCount:], max(1, step.examinedCount*targetFetchBytes/step.byteCount)
 	}
 }
 
-// copyItems fetches and stores the first examinedCount of ids, in a response of byteCount bytes. Unless
-// maxBatchBytes is 0, it reserves the memory for a larger batch.
-func (c inventoryCopier) copyItems(ctx context.Context, ids []itemID, maxBatchBytes uint64) (examinedCount, byteCount int, err error) {
-	request := &blobpb.FetchRequest{GroupId: c.group.Id, Kind: c.kind, Ids: appendItemIDs(nil, ids...), MaxBatchBytes: maxBatchBytes}
+// copyStep is the result of one fetch, which has covered examinedCount ids in a response of byteCount bytes.
+type copyStep struct {
+	examinedCount, byteCount int
+	// sourceDelay is the delay that the budget of the source needs before the next fetch.
+	sourceDelay time.Duration
+}
+
+// copyItems fetches and stores a prefix of ids. Unless maxBatchBytes is 0, it reserves the memory for a larger batch.
+func (c inventoryCopier) copyItems(ctx context.Context, ids []itemID, maxBatchBytes uint64) (step copyStep, err error) {
+	request := &blobpb.FetchRequest{GroupId: c.group.Id, Kind: c.kind, Ids: appendItemIDs(nil, ids...), MaxBatchBytes: maxBatchBytes, IsBackground: true}
 	response, err := callWithTimeout(ctx, fetchMethod.Call, c.source, request)
 	if err != nil {
-		return 0, 0, err
+		return step, err
 	}
 	if exceedsBatchLimit(response.OmittedBatchBytes, maxBatchBytes) {
 		err = c.holder.fetchedBatches.runReserved(ctx, response.OmittedBatchBytes, func() (err error) {
-			examinedCount, byteCount, err = c.copyItems(ctx, ids[:1], 0)
+			step, err = c.copyItems(ctx, ids[:1], 0)
 			return err
 		})
-		return examinedCount, byteCount, err
+		return step, err
 	}
 	if response.ExaminedCount == 0 || int(response.ExaminedCount) > len(ids) {
-		return 0, 0, fmt.Errorf("fetch of %d items examined %d", len(ids), response.ExaminedCount)
+		return step, fmt.Errorf("fetch of %d items examined %d", len(ids), response.ExaminedCount)
 	}
-	return int(response.ExaminedCount), response.SizeVT(), c.storeCopies(response)
+	return copyStep{int(response.ExaminedCount), response.SizeVT(), time.Duration(response.DelayUs) * time.Microsecond}, c.storeCopies(response)
 }
 
 func (c inventoryCopier) storeCopies(response *blobpb.FetchResponse) error {

@@ -244,6 +244,10 @@ func (h *Holder) handleFetch(ctx context.Context, request *blobpb.FetchRequest) 
 		response, err = h.readItems(request.GroupId, request.Kind, ids, maxBulkResponseBytes)
 		return err
 	})
+	// A wait would hold the response and a read slot, so the caller waits instead.
+	if err == nil && request.IsBackground {
+		response.DelayUs = uint64(h.env.Background.Repair.ChargeBytes(response.SizeVT()).Microseconds())
+	}
 	return response, err
 }
 

@@ -67,6 +67,7 @@ func (s inventorySender) sendInventory(ctx context.Context) error {
 	damageErr := s.sendDamagedItems(ctx)
 	local, remote, err := s.holder.exchangeDigests(ctx, s.group, s.kind, s.target)
 	buckets := findDifferingBuckets(remote, local)
+	defer s.holder.env.Background.Repair.RaiseFloor(estimateMissingBytes(remote, local), copyTargetDuration)()
 	for index := 0; index < len(buckets) && err == nil; index++ {
 		err = s.sendBucket(ctx, buckets[index])
 	}

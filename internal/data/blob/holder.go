@@ -16,6 +16,7 @@ import (
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/data/blob/blobpb"
+	"github.com/palisade-docs/quire/internal/rpc/admission"
 	"github.com/palisade-docs/quire/internal/storage/wal"
 )
 
@@ -33,6 +34,7 @@ type Holder struct {
 
 	chunkAdmission, batchAdmission *diskQueues
 	servedBatches, fetchedBatches  largeBatchBudget
+	copySlots                      *admission.Queue
 
 	indexDamaged, scrubRequested, compactionRequested, groupReleased, rereadRequested lifetime.Signal
 	// damagedItemCount limits logging when a whole pack is lost.
@@ -61,7 +63,7 @@ type Holder struct {
 // OpenHolder recovers the data in directory, registers the holder's RPCs and starts its maintenance.
 func OpenHolder(env environment.Environment, directory string) (*Holder, error) {
 	h := &Holder{
-		env: env, directory: directory, metrics: newHolderMetrics(env.Metrics), tasks: lifetime.NewGroup(), cache: newBatchCache(),
+		env: env, directory: directory, metrics: newHolderMetrics(env.Metrics), tasks: lifetime.NewGroup(), cache: newBatchCache(), copySlots: newCopySlots(),
 		indexDamaged: lifetime.NewSignal(), scrubRequested: lifetime.NewSignal(), newGroups: newGroupTracker{invalidated: lifetime.NewSignal()},
 		compactionRequested: lifetime.NewSignal(),
 		groupReleased:       lifetime.NewSignal(),

@@ -32,6 +32,7 @@ func (f *fixture) rotatePack() {
 
 // putChunksInPacks gives each node an empty first pack, and then packCount packs with 3 chunks each.
 func (f *fixture) putChunksInPacks(packCount int) (chunks []storedChunk) {
+	time.Sleep(time.Second) // The compaction that follows a start would remove the empty pack.
 	for range packCount {
 		f.rotatePack()
 		chunks = append(chunks, f.putChunks(1, 1, 3, 1000)...)

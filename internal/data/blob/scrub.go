@@ -14,8 +14,8 @@ import (
 const (
 	firstScrubDelay = 15 * time.Minute
 	scrubInterval   = 24 * time.Hour
-	// scrubBytesPerSecond leaves most of the background budget to repair. It reads 700 GB a day.
-	scrubBytesPerSecond = 8 << 20
+	// scrubTargetDuration bounds one pass over all chunks.
+	scrubTargetDuration = 7 * 24 * time.Hour
 	// minScrubItemBytes is the cost of reading a small item.
 	minScrubItemBytes = 4096
 	// scrubCursorInterval is the time between writes of the cursor, from which a restarted node resumes.
@@ -48,12 +48,12 @@ func (h *Holder) scrubPeriodically(ctx context.Context) {
 		savedCursor, savedTime = cursor, time.Now()
 	}
 	for delay := firstScrubDelay; ; {
-		limiter := throttle.NewLimiter(scrubBytesPerSecond)
+		limiter := h.env.Background.Scrub
 		select {
 		case <-ctx.Done():
 			return
 		case <-h.scrubRequested:
-			cursor, limiter = scrubCursor{}, nil
+			cursor, limiter = scrubCursor{}, h.env.Background.Maintenance
 		case <-time.After(delay):
 		}
 		if !h.waitForVerification(ctx) {
@@ -81,7 +81,9 @@ func (h *Holder) scrubFrom(ctx context.Context, cursor scrubCursor, limiter *thr
 		err := h.useInventory(kind, func(store inventory) error {
 			ctx, cancel := h.limitToLifetime(ctx)
 			defer cancel()
-			for _, groupID := range slices.Sorted(slices.Values(store.listGroups())) {
+			groupIDs := slices.Sorted(slices.Values(store.listGroups()))
+			defer limiter.RaiseFloor(estimateScrubBytes(store, groupIDs), scrubTargetDuration)()
+			for _, groupID := range groupIDs {
 				digests, err := store.getDigests(groupID)
 				if err != nil {
 					return err
@@ -107,6 +109,17 @@ func (h *Holder) scrubFrom(ctx context.Context, cursor scrubCursor, limiter *thr
 	return nil
 }
 
+// estimateScrubBytes returns an upper bound of the cost of reading the groups. It omits those whose digests are unavailable.
+func estimateScrubBytes(store inventory, groupIDs []uint64) (byteCount uint64) {
+	for _, groupID := range groupIDs {
+		digests, _ := store.getDigests(groupID)
+		for _, digest := range digests {
+			byteCount += digest.ByteCount + digest.ItemCount*minScrubItemBytes
+		}
+	}
+	return byteCount
+}
+
 func (h *Holder) scrubBucket(ctx context.Context, store inventory, groupID, bucket uint64, limiter *throttle.Limiter) error {
 	for start, _ := getBucketBounds(bucket); start.getBucket() == bucket; {
 		ids, err := store.listItems(groupID, start)
@@ -128,14 +141,10 @@ func (h *Holder) scrubBucket(ctx context.Context, store inventory, groupID, buck
 
 func (h *Holder) scrubItem(ctx context.Context, store inventory, groupID uint64, id itemID, limiter *throttle.Limiter) error {
 	item, err := store.readItem(groupID, id)
-	cost := max(len(item.GetData()), minScrubItemBytes)
-	if err == nil {
-		err = limiter.WaitForBytes(ctx, cost)
+	if err != nil {
+		return err
 	}
-	if err == nil {
-		err = h.env.Background.Maintenance.WaitForBytes(ctx, cost)
-	}
-	return err
+	return limiter.WaitForBytes(ctx, max(len(item.GetData()), minScrubItemBytes))
 }
 
 // limitToLifetime returns a context that also ends when the holder closes.

@@ -103,7 +103,7 @@ func (h *Holder) rereadInventory(ctx context.Context, store inventory) (isFound 
 	for _, groupID := range store.listGroups() {
 		ids, err := store.listDamagedItems(groupID)
 		for index := 0; index < len(ids) && err == nil; index++ {
-			isFound, err = true, h.scrubItem(ctx, store, groupID, ids[index], nil)
+			isFound, err = true, h.scrubItem(ctx, store, groupID, ids[index], h.env.Background.Maintenance)
 		}
 		if err != nil {
 			return isFound, err

@@ -332,6 +332,8 @@ type FetchRequest struct {
 	Ids []byte `protobuf:"bytes,3,opt,name=ids,proto3" json:"ids,omitempty"`
 	// If not 0, a larger first batch is omitted.
 	MaxBatchBytes uint64 `protobuf:"varint,4,opt,name=max_batch_bytes,json=maxBatchBytes,proto3" json:"max_batch_bytes,omitempty"`
+	// The fetch is background work, which the holder charges to its budget.
+	IsBackground  bool `protobuf:"varint,5,opt,name=is_background,json=isBackground,proto3" json:"is_background,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -394,6 +396,13 @@ func (x *FetchRequest) GetMaxBatchBytes() uint64 {
 	return 0
 }
 
+func (x *FetchRequest) GetIsBackground() bool {
+	if x != nil {
+		return x.IsBackground
+	}
+	return false
+}
+
 type FetchResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The items that the holder has among the first examined_count ids, in request order.
@@ -401,8 +410,10 @@ type FetchResponse struct {
 	ExaminedCount uint32  `protobuf:"varint,2,opt,name=examined_count,json=examinedCount,proto3" json:"examined_count,omitempty"`
 	// If not 0, the size of the first batch, which exceeds max_batch_bytes. The other fields are then unset.
 	OmittedBatchBytes uint64 `protobuf:"varint,3,opt,name=omitted_batch_bytes,json=omittedBatchBytes,proto3" json:"omitted_batch_bytes,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The delay that the holder's budget needs before the next background fetch.
+	DelayUs       uint64 `protobuf:"varint,4,opt,name=delay_us,json=delayUs,proto3" json:"delay_us,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FetchResponse) Reset() {
@@ -452,6 +463,13 @@ func (x *FetchResponse) GetExaminedCount() uint32 {
 func (x *FetchResponse) GetOmittedBatchBytes() uint64 {
 	if x != nil {
 		return x.OmittedBatchBytes
+	}
+	return 0
+}
+
+func (x *FetchResponse) GetDelayUs() uint64 {
+	if x != nil {
+		return x.DelayUs
 	}
 	return 0
 }
@@ -734,10 +752,12 @@ func (x *GetBundlesResponse) GetOmittedBatchBytes() uint64 {
 
 // Digest summarizes the item ids whose epochs fall into one bucket.
 type Digest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Bucket        uint64                 `protobuf:"varint,1,opt,name=bucket,proto3" json:"bucket,omitempty"`
-	ItemCount     uint64                 `protobuf:"varint,2,opt,name=item_count,json=itemCount,proto3" json:"item_count,omitempty"`
-	Hash          uint64                 `protobuf:"fixed64,3,opt,name=hash,proto3" json:"hash,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Bucket    uint64                 `protobuf:"varint,1,opt,name=bucket,proto3" json:"bucket,omitempty"`
+	ItemCount uint64                 `protobuf:"varint,2,opt,name=item_count,json=itemCount,proto3" json:"item_count,omitempty"`
+	Hash      uint64                 `protobuf:"fixed64,3,opt,name=hash,proto3" json:"hash,omitempty"`
+	// The size of the chunks. It only sets the rate of a copy.
+	ByteCount     uint64 `protobuf:"varint,4,opt,name=byte_count,json=byteCount,proto3" json:"byte_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -789,6 +809,13 @@ func (x *Digest) GetItemCount() uint64 {
 func (x *Digest) GetHash() uint64 {
 	if x != nil {
 		return x.Hash
+	}
+	return 0
+}
+
+func (x *Digest) GetByteCount() uint64 {
+	if x != nil {
+		return x.ByteCount
 	}
 	return 0
 }
@@ -1507,16 +1534,18 @@ const file_internal_data_blob_blobpb_blob_proto_rawDesc = "" +
 	"\tis_fenced\x18\x01 \x01(\bR\bisFenced\"D\n" +
 	"\vPushRequest\x12\x19\n" +
 	"\bbatch_id\x18\x01 \x01(\x06R\abatchId\x12\x14\n" +
-	"\x05batch\x18\x02 \x01(\fR\x05batchJ\x04\b\x03\x10\x04\"\x92\x01\n" +
+	"\x05batch\x18\x02 \x01(\fR\x05batchJ\x04\b\x03\x10\x04\"\xb7\x01\n" +
 	"\fFetchRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x04R\agroupId\x12-\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x19.quire.internal.blob.KindR\x04kind\x12\x10\n" +
 	"\x03ids\x18\x03 \x01(\fR\x03ids\x12&\n" +
-	"\x0fmax_batch_bytes\x18\x04 \x01(\x04R\rmaxBatchBytes\"\x97\x01\n" +
+	"\x0fmax_batch_bytes\x18\x04 \x01(\x04R\rmaxBatchBytes\x12#\n" +
+	"\ris_background\x18\x05 \x01(\bR\fisBackground\"\xb2\x01\n" +
 	"\rFetchResponse\x12/\n" +
 	"\x05items\x18\x01 \x03(\v2\x19.quire.internal.blob.ItemR\x05items\x12%\n" +
 	"\x0eexamined_count\x18\x02 \x01(\rR\rexaminedCount\x12.\n" +
-	"\x13omitted_batch_bytes\x18\x03 \x01(\x04R\x11omittedBatchBytes\"C\n" +
+	"\x13omitted_batch_bytes\x18\x03 \x01(\x04R\x11omittedBatchBytes\x12\x19\n" +
+	"\bdelay_us\x18\x04 \x01(\x04R\adelayUs\"C\n" +
 	"\x12FetchChunksRequest\x12\x1b\n" +
 	"\tgroup_ids\x18\x01 \x03(\x04R\bgroupIds\x12\x10\n" +
 	"\x03ids\x18\x02 \x01(\fR\x03ids\"-\n" +
@@ -1532,12 +1561,14 @@ const file_internal_data_blob_blobpb_blob_proto_rawDesc = "" +
 	"\x06ranges\x18\x04 \x03(\v2!.quire.internal.topology.KeyRangeR\x06ranges\"^\n" +
 	"\x12GetBundlesResponse\x12\x18\n" +
 	"\abundles\x18\x01 \x03(\fR\abundles\x12.\n" +
-	"\x13omitted_batch_bytes\x18\x02 \x01(\x04R\x11omittedBatchBytes\"S\n" +
+	"\x13omitted_batch_bytes\x18\x02 \x01(\x04R\x11omittedBatchBytes\"r\n" +
 	"\x06Digest\x12\x16\n" +
 	"\x06bucket\x18\x01 \x01(\x04R\x06bucket\x12\x1d\n" +
 	"\n" +
 	"item_count\x18\x02 \x01(\x04R\titemCount\x12\x12\n" +
-	"\x04hash\x18\x03 \x01(\x06R\x04hash\"~\n" +
+	"\x04hash\x18\x03 \x01(\x06R\x04hash\x12\x1d\n" +
+	"\n" +
+	"byte_count\x18\x04 \x01(\x04R\tbyteCount\"~\n" +
 	"\x11GetDigestsRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x04R\agroupId\x12\x1f\n" +
 	"\vgroup_epoch\x18\x02 \x01(\x04R\n" +
