@@ -102,6 +102,9 @@ Figures and names of tests here are history, taken at the commit that added them
 - [Uploads as unary calls](uploads.md)
 - [Resumable uploads](resumable-uploads.md)
 - [Repair and collection of blobs](blob-healing.md)
+- [One budget for background work](background-budget.md)
+- [A blob holder starts without its older packs](lazy-start.md)
+- [More blob groups for large nodes](blob-group-count.md)
 - [Repair from nodes that may have lost data](repair-sources.md)
 - [Ordering garbage collection against commits](leases.md)
 - [Collecting chunks](garbage-collection.md)
@@ -196,6 +199,8 @@ Figures and names of tests here are history, taken at the commit that added them
 
 A prefix gives the class: CI for an unreliable check, L for a loss, W for a wrong answer, C for a crash, SEC for security, H for a hang, and O for another broken promise.
 
+- [Resumed watches stopped all commits](bugs/bug-resumed-watches-stall-commits.md)
+- [An interrupted fallocate counted as a failure](bugs/bug-interrupted-fallocate.md)
 - CI1: [A turn was granted at an expired version](bugs/bug-CI1-turn-at-expired-version.md)
 - CI2: [A test counted a resent feed page as a second delivery](bugs/bug-CI2-bundle-counted-twice.md)
 - CI3: [A test demanded no abort on cold connections](bugs/bug-CI3-abort-on-cold-connections.md)

@@ -73,6 +73,7 @@ clips them, and the persisted bindings of a node's partitions are all in memory.
 
 ## Background rate
 
+This is now the share of maintenance in [one budget](background-budget.md).
 Additive increase and multiplicative decrease, on the mean latency of four sources against a baseline each. A fixed
 target was rejected because disks differ a hundredfold. Only a model was measured (`go test -v ./internal/storage/throttle`):
 

@@ -76,6 +76,7 @@ func (n *Node) runMember(ctx context.Context) error {
 		Background: throttle.NewBudget(), OnFatal: n.recordError, Clock: n.config.Clock,
 		Processors: processor.NewPool(runtime.GOMAXPROCS(0)), Scheduler: n.public.GetScheduler(),
 	}
+	env.Background.RegisterMetrics(env.Metrics)
 	fence := n.member.NewFence(env, pool)
 	n.discovery = n.member.NewDiscovery(env)
 	n.closers = append(n.closers, n.stopVoter)
