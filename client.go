@@ -156,7 +156,7 @@ func (c *Client) openSession(context.Context) (*session, error) {
 
 // resolveVersions implements freshness.SendFunc.
 func (c *Client) resolveVersions(ctx context.Context, request *quirev1.ResolveVersionsRequest) (response *quirev1.ResolveVersionsResponse, _ *routing.Gateway, err error) {
-	options := routing.Options{Gateway: c.router.PickSnapshotGateway(), Kind: routing.KindSnapshot}
+	options := routing.Options{Gateway: c.router.PickSnapshotGateway(), Kind: routing.KindSnapshot, HedgesEarly: true}
 	response, err = sendRequest(ctx, c, &options, api.ResolveVersions.Call, request)
 	if err == nil {
 		c.router.SetHomePenalties(response.HomePenalties)

@@ -12,7 +12,11 @@ import (
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
-const maxRequestBytes = keyspace.MaxBundleBytes + maxEmbeddedTotalBytes
+const (
+	maxRequestBytes = keyspace.MaxBundleBytes + maxEmbeddedTotalBytes
+	// maxEarlyHedgeBytes bounds the commits that are hedged within milliseconds. Both copies are stored, and their id has one outcome.
+	maxEarlyHedgeBytes = 32 << 10
+)
 
 // Commit asks the cluster to decide the transaction. It returns ErrAborted for a logged abort,
 // ErrOutcomeUnknown if the transaction may have committed, and any other error if this call had no
@@ -139,7 +143,8 @@ func (t *Tx) sendRequest(ctx context.Context) error {
 	case slices.ContainsFunc(t.writes, func(next write) bool { return next.isRecursive }):
 		options.HedgeDelay = routing.BulkHedgeDelay
 	default:
-		options.Kind = routing.KindCommit
+		// The members of a write group must meet at one gateway.
+		options.Kind, options.HedgesEarly = routing.KindCommit, requestBytes <= maxEarlyHedgeBytes && t.request.WriteGroup == nil
 	}
 	requestTime := time.Now()
 	response, err := sendRequest(ctx, t.session.client, &options, method.Call, t.request)

@@ -67,7 +67,7 @@ func (s *session) sendRead(ctx context.Context, request *quirev1.ReadRequest) (*
 	} else if s.gateway == nil {
 		s.gateway = s.client.router.PickReadGateway(keyspace.GetFolder(api.GetFirstKey(request)))
 	}
-	options, requestTime := routing.Options{Gateway: s.gateway, Kind: routing.KindRead}, time.Now()
+	options, requestTime := routing.Options{Gateway: s.gateway, Kind: routing.KindRead, HedgesEarly: true}, time.Now()
 	response, err := s.sendReadInTurn(s.trace.Attach(ctx), &options, request)
 	if err != nil {
 		return nil, s.noteReadError(err)

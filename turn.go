@@ -54,11 +54,11 @@ func (s *session) sendReadInTurn(ctx context.Context, options *routing.Options, 
 	if deadline, isSet := ctx.Deadline(); isSet {
 		request.TimeoutMs = computeTimeoutMs(deadline)
 	}
-	options.Gateway, options.IsForHome, options.Kind = s.client.router.PickHome(request.Lists[0].Prefix), true, routing.KindUnmeasured
+	options.Gateway, options.IsForHome, options.Kind = s.client.router.PickHome(request.Lists[0].Prefix), true, routing.KindTurn
 	tenant, _, _ := strings.Cut(request.Lists[0].Prefix, "/")
 	options.BacklogFlow = tenant + "/"
 	readAtHome := s.pollHome
-	if options.Gateway.IsOtherMember() {
+	if options.Folder, options.HedgesEarly = request.Lists[0].Prefix, options.Gateway.IsOtherMember(); options.HedgesEarly {
 		readAtHome = s.readBesideSnapshot
 	}
 	response, err := readAtHome(ctx, options, request)
@@ -96,8 +96,8 @@ func (s *session) pollHome(ctx context.Context, options *routing.Options, reques
 	startTime := time.Now()
 	for method := api.Read; ; method = api.ReadPending {
 		response, err := sendRequest(ctx, s.client, options, withCurrentTimeout(method.Call), request)
-		// The later calls of an admitted transaction wait for no other.
-		if options.BacklogFlow = ""; err != nil {
+		// The later calls of an admitted transaction wait for no other, and only its home knows its ticket.
+		if options.BacklogFlow, options.Kind, options.HedgesEarly = "", routing.KindUnmeasured, false; err != nil {
 			return nil, err
 		}
 		if response.IsForwarded {

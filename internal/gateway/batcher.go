@@ -14,6 +14,7 @@ import (
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/data/blob"
 	"github.com/palisade-docs/quire/internal/ordering/certifier"
+	"github.com/palisade-docs/quire/internal/rpc/hedge"
 	"github.com/palisade-docs/quire/internal/rpc/pacing"
 	"github.com/palisade-docs/quire/internal/storage/throttle"
 )
@@ -67,6 +68,8 @@ type commitBatch struct {
 
 // batcher stores the bundles of concurrent commits together, and then has their records proposed together.
 type batcher struct {
+	nodeID          topology.NodeID
+	homeHedger      hedge.Hedger
 	peers           *topology.Peers
 	homeMeter       *homebalance.Meter
 	blobs           *blob.Client
@@ -88,7 +91,7 @@ type batcher struct {
 
 func newBatcher(config Config, metrics *metrics) *batcher {
 	return &batcher{
-		peers: config.Peers, homeMeter: config.HomeMeter, blobs: config.Blobs, proposer: newProposer(config.Sequencer, metrics), background: config.Background, metrics: metrics,
+		nodeID: config.NodeID, peers: config.Peers, homeMeter: config.HomeMeter, blobs: config.Blobs, proposer: newProposer(config.Sequencer, metrics), background: config.Background, metrics: metrics,
 		slots: make(chan struct{}, maxPendingBatches), bulkSlot: make(chan struct{}, 1),
 	}
 }
@@ -197,7 +200,7 @@ func (b *batcher) runBatch(batch *commitBatch, firstItemBytes int) {
 	}
 	batch.storeErr = b.closeBatch(ctx, batch, slots)
 	for _, call := range batch.homeCalls {
-		go call.sendRequest(b.peers, b.homeMeter)
+		go call.sendRequest(b)
 	}
 	if batch.storeErr == nil {
 		defer func() { <-slots }()

@@ -6,16 +6,18 @@ import (
 	"math/bits"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/base/lifetime"
 	"github.com/palisade-docs/quire/internal/base/object"
 	"github.com/palisade-docs/quire/internal/base/tracing"
-	"github.com/palisade-docs/quire/internal/cluster/homebalance"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/data/turn"
 	"github.com/palisade-docs/quire/internal/gateway/gatewaypb"
 	"github.com/palisade-docs/quire/internal/ordering/certifier"
+	"github.com/palisade-docs/quire/internal/rpc/hedge"
 	"github.com/palisade-docs/quire/internal/rpc/transport"
 )
 
@@ -25,12 +27,12 @@ const (
 	// maxRegisteredKeyCount is the number of bits in BeginWriteRequest.CheckedMask.
 	maxRegisteredKeyCount = 64
 	// A holder's record is ahead once its turn has lasted holderWaitFactor batches. The leader awaits it until then,
-	// up to maxHolderWait. A home that takes homeTimeout longer is ignored, after a further busyHomeTimeout
-	// if it answers other calls. See journal/home-replica.md.
+	// up to maxHolderWait. See journal/home-replica.md.
 	holderWaitFactor = 3
 	maxHolderWait    = 500 * time.Millisecond
-	homeTimeout      = 300 * time.Millisecond
-	busyHomeTimeout  = 700 * time.Millisecond
+	// A home that runs is bypassed laggingHomeDelay after it is late, and any home is ignored after homeTimeout.
+	laggingHomeDelay = 200 * time.Millisecond
+	homeTimeout      = time.Second
 )
 
 var (
@@ -72,15 +74,33 @@ func (r *registration) joinCall(calls []*homeCall) []*homeCall {
 	return calls
 }
 
-func (c *homeCall) sendRequest(peers *topology.Peers, meter *homebalance.Meter) {
+// sendRequest is hedged by this node, which has the destinations checked at any replica. The commits then pass the holders of
+// their folders' turns, and may abort them. So a late home that still answers a ping gets laggingHomeDelay.
+func (c *homeCall) sendRequest(b *batcher) {
 	defer close(c.done)
-	home, startTime := peers.GetPeer(c.home), time.Now()
-	ctx, cancel := home.WithSuspicionTimeout(c.traces.Attach(context.Background()), homeTimeout, homeTimeout+busyHomeTimeout)
+	home, startTime, candidateCount := b.peers.GetPeer(c.home), time.Now(), 2
+	if c.home == b.nodeID {
+		candidateCount = 1
+	}
+	ctx, cancel := context.WithTimeout(c.traces.Attach(context.Background()), homeTimeout)
 	defer cancel()
-	if response, _ := beginWritesMethod.Call(ctx, home, &c.request); len(response.GetResults()) == len(c.request.Writes) {
+	var hasFailed atomic.Bool
+	response, _ := hedge.Run(ctx, &b.homeHedger, candidateCount, 0, func(ctx context.Context, index int) (*gatewaypb.BeginWritesResponse, error) {
+		if index == 0 {
+			defer hasFailed.Store(true)
+			return beginWritesMethod.Call(ctx, home, &c.request)
+		}
+		if pingTime := time.Now(); !hasFailed.Load() {
+			if home.Ping(); lifetime.Sleep(ctx, b.homeHedger.GetSilenceTimeout()) && !home.IsSilentSince(pingTime) {
+				lifetime.Sleep(ctx, laggingHomeDelay)
+			}
+		}
+		return beginWritesMethod.Call(ctx, b.peers.GetPeer(b.nodeID), &c.request)
+	})
+	if len(response.GetResults()) == len(c.request.Writes) {
 		c.results = response.Results
 	}
-	meter.RecordCall(c.home, time.Since(startTime))
+	b.homeMeter.RecordCall(c.home, time.Since(startTime))
 }
 
 // getResult returns nil if the call is running or has failed.

@@ -89,7 +89,7 @@ func (g *Gateway) takeFolderTurn(ctx context.Context, request *quirev1.TakeTurnR
 	scopedID := g.scopeTurnID(ctx, request.TurnId)
 	if request.Name == keyspace.GetFolder(request.Name) && (request.Name != "" || len(request.Prefixes)+len(request.Lease) == 0) {
 		home := g.config.Peers.GetPeer(g.findHome(g.config.View.GetState(), request.Name))
-		ctx, cancel := home.WithSilenceTimeout(ctx, timeout+homeTimeout, timeout+busyHomeTimeout)
+		ctx, cancel := home.WithSilenceTimeout(ctx, timeout+forwardTimeout, timeout+homeTimeout)
 		defer cancel()
 		// The lease suffices if the home fails.
 		if response, _ := takeTurnMethod.Call(ctx, home, &gatewaypb.TakeTurnAtHomeRequest{

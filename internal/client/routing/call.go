@@ -65,6 +65,9 @@ type Options struct {
 	// IsForHome repeats the request at an overloaded gateway, and does not hedge one that is answering
 	// other calls, because any other gateway would forward the request there.
 	IsForHome bool
+	// HedgesEarly marks a call with a Kind that is cheap to repeat elsewhere. For KindTurn, any replica of Folder must be able to serve it.
+	HedgesEarly bool
+	Folder      string
 	// BacklogFlow, unless it is empty, orders the call behind the earlier ones of that flow that its gateway has refused for saturation.
 	BacklogFlow string
 	// HasUnknownEffect is set by Call if a failed attempt may have taken effect.
@@ -117,6 +120,10 @@ type call[Request, Response any] struct {
 	hedgeTime     time.Time
 	// earlyCheckEndTime is zero for a call without early checks.
 	earlyCheckEndTime time.Time
+	// earlyCheckTime is zero once no early hedge can follow, and pingTime while the call awaits no ping.
+	earlyCheckTime, pingTime time.Time
+	// earlyTarget is the gateway of the early hedge, or nil.
+	earlyTarget *Gateway
 	// transferTime is the total by which flowing bytes have postponed hedgeTime.
 	transferTime     time.Duration
 	hasTrialInFlight bool
@@ -157,6 +164,9 @@ func Call[Request, Response any](ctx context.Context, router *Router, options *O
 	}
 	if options.HedgeDelay == 0 && options.ServerWait <= earlyCheckDuration {
 		c.earlyCheckEndTime = now.Add(earlyCheckDuration)
+	}
+	if options.HedgesEarly {
+		c.earlyCheckTime = now.Add(router.getPingDelay(options.Kind))
 	}
 	first := router.pickFirst(options.Gateway)
 
@@ -376,9 +386,11 @@ func (c *call[Request, Response]) endAttempt(target *Gateway, response *Response
 		}
 		if c.response == nil {
 			c.response, c.options.Gateway = response, target
-			c.avoidGateways(c.records[:index])
-			if index > 0 && !target.isCommitGateway() {
-				c.router.fallback.Store(target)
+			// The loss against an early hedge is no failure. It counts only in the gateway's latency.
+			if index > 0 && target != c.earlyTarget {
+				if c.avoidGateways(c.records[:index]); !target.isCommitGateway() {
+					c.router.fallback.Store(target)
+				}
 			}
 			c.cancel()
 		}

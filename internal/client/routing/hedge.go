@@ -8,6 +8,9 @@ import (
 )
 
 func (c *call[Request, Response]) getCheckInterval(now time.Time) time.Duration {
+	if !c.earlyCheckTime.IsZero() {
+		return min(c.earlyCheckTime.Sub(now), earlyCheckInterval)
+	}
 	if now.Before(c.earlyCheckEndTime) {
 		return earlyCheckInterval
 	}
@@ -55,6 +58,9 @@ func (c *call[Request, Response]) beginHedge() *Gateway {
 	if remainingTime <= 0 {
 		c.cancel()
 		return nil
+	}
+	if !c.earlyCheckTime.IsZero() && !now.Before(c.earlyCheckTime) {
+		c.startEarlyHedgeIfDue(now)
 	}
 	c.timer.Reset(min(c.getCheckInterval(now), remainingTime))
 	isDue := c.isHedgeDue(now)

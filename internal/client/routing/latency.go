@@ -15,6 +15,8 @@ const (
 	KindSnapshot
 	KindRead
 	KindCommit
+	// KindTurn is the first read in a turn.
+	KindTurn
 	callKindCount
 )
 
@@ -57,9 +59,13 @@ func (c *call[Request, Response]) measureAttempts(first *Gateway, kind CallKind)
 	c.runAttempts(first)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.response == nil || c.options.Gateway == first {
+	switch {
+	case c.response == nil || c.options.Gateway == first:
 		latency.EndCall(time.Since(startTime))
-	} else {
+	case c.options.Gateway == c.earlyTarget:
+		// The attempt was canceled, and would have taken longer.
+		latency.EndCall(2 * time.Since(startTime))
+	default:
 		latency.FailCall()
 	}
 }
@@ -68,5 +74,6 @@ func (c *call[Request, Response]) measureAttempts(first *Gateway, kind CallKind)
 func (c *call[Request, Response]) recordLatency(record *attemptRecord) {
 	if !c.earlyCheckEndTime.IsZero() && c.options.ServerWait == 0 {
 		c.router.policies[c.options.Kind].RecordLatency(time.Since(record.startTime))
+		c.router.answerTime.Store(int64(time.Since(c.router.readSliceOrigin)))
 	}
 }

@@ -45,6 +45,8 @@ type Router struct {
 	trials           trialLimiter
 	reads            readCounter
 	policies         [callKindCount]hedge.Policy
+	// answerTime is when any node last answered a small call, since readSliceOrigin.
+	answerTime atomic.Int64
 	// gatewayAnswerTime is when a commit gateway last served a read or a commit, since readSliceOrigin, or 0.
 	gatewayAnswerTime atomic.Int64
 	// slowTransferTime is when a transfer that has outlasted the timeout last made progress, or nil.

@@ -97,7 +97,6 @@ func (c *call[Request, Response]) waitWhileFaster(ctx context.Context, target *G
 	return isFaster
 }
 
-// runTrial removes the record of a failed trial, so that target remains available for a failover.
 func (c *call[Request, Response]) runTrial(target *Gateway, hedged []attemptRecord, timeout time.Duration) {
 	ctx, cancel := context.WithCancel(transport.WithRetireOnCancel(c.ctx))
 	startTime, isFaster := time.Now(), make(chan bool, 1)
@@ -112,19 +111,12 @@ func (c *call[Request, Response]) runTrial(target *Gateway, hedged []attemptReco
 		wastedTime = 0
 	}
 	c.router.trials.endTrial(wastedTime, err == nil)
-	if err == nil {
-		c.endAttempt(target, response, nil)
-	}
+	c.endOptionalAttempt(target, response, err)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	c.hasTrialInFlight, c.hedgeTime = false, time.Now()
-	index := c.findRecord(target)
-	if err != nil {
-		c.options.HasUnknownEffect = c.options.HasUnknownEffect || hasUnknownEffect(err)
-		c.records = slices.Delete(c.records, index, index+1)
-		return
-	}
-	for _, record := range c.records[:index] {
-		record.gateway.lostTrialTime.Store(new(time.Now()))
+	if c.hasTrialInFlight, c.hedgeTime = false, time.Now(); err == nil {
+		for _, record := range c.records[:c.findRecord(target)] {
+			record.gateway.lostTrialTime.Store(new(time.Now()))
+		}
 	}
 }

@@ -48,5 +48,8 @@ func (p *Policy) RecordLatency(latency time.Duration) {
 // GetMedian returns the typical latency.
 func (p *Policy) GetMedian() time.Duration { return p.median.getValue() }
 
+// GetSilenceTimeout returns the time after which an unanswered ping shows a stall: about two round trips.
+func (p *Policy) GetSilenceTimeout() time.Duration { return max(2*p.GetMedian(), MinDelay) }
+
 // GetDelay returns the age at which an attempt is late.
 func (p *Policy) GetDelay() time.Duration { return max(p.tail.getValue(), MinDelay) }

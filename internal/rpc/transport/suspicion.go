@@ -98,7 +98,7 @@ func (s *suspicionState) recordReceive(shared *sharedPingDelay) bool {
 	return s.pingTime.CompareAndSwap(pingTime, nil)
 }
 
-// IsSuspected reports whether a ping of PingIfSilent is overdue.
+// IsSuspected reports whether a ping is overdue.
 func (p *Peer) IsSuspected() bool {
 	pingTime := p.suspicion.pingTime.Load()
 	if pingTime == nil {
@@ -108,10 +108,23 @@ func (p *Peer) IsSuspected() bool {
 	return age >= max(p.suspicion.getPingTimeout(), 2*p.pool.pingDelay.getDelay()) && age < maxSuspicionAge
 }
 
-// PingIfSilent pings a connected peer that has sent nothing for SilenceBeforePing. Concurrent callers share one ping.
+// PingIfSilent is Ping for a peer that has sent nothing for SilenceBeforePing.
 func (p *Peer) PingIfSilent() {
-	previous, answer := p.suspicion.pingTime.Load(), p.suspicion.latestAnswer.Load()
-	if previous != nil && time.Since(*previous) < maxSuspicionAge || answer != nil && time.Since(answer.time) < SilenceBeforePing || p.HasReceivedWithin(SilenceBeforePing) {
+	if answer := p.suspicion.latestAnswer.Load(); (answer == nil || time.Since(answer.time) >= SilenceBeforePing) && !p.HasReceivedWithin(SilenceBeforePing) {
+		p.Ping()
+	}
+}
+
+// IsSilentSince reports whether the peer has sent nothing since a call of Ping at pingTime.
+func (p *Peer) IsSilentSince(pingTime time.Time) bool {
+	answer := p.suspicion.latestAnswer.Load()
+	return p.suspicion.pingTime.Load() != nil && (answer == nil || answer.time.Before(pingTime))
+}
+
+// Ping makes a connected peer send something. Concurrent callers share one ping.
+func (p *Peer) Ping() {
+	previous := p.suspicion.pingTime.Load()
+	if previous != nil && time.Since(*previous) < maxSuspicionAge {
 		return
 	}
 	for lane := range p.connections {

@@ -50,6 +50,10 @@ type loadedCluster struct {
 }
 
 func startLoadedCluster(t *testing.T, roles []string) *loadedCluster {
+	return startLoadedClusterWithObjects(t, roles, *objectCount)
+}
+
+func startLoadedClusterWithObjects(t *testing.T, roles []string, objectCount int) *loadedCluster {
 	delaySync := errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if extension := path.Ext(operation.Path); operation.Kind == errorfs.OpFileSyncData && (extension == ".wal" || extension == ".spare") {
 			time.Sleep(syncDelay + rand.N(syncDelay))
@@ -67,7 +71,7 @@ func startLoadedCluster(t *testing.T, roles []string) *loadedCluster {
 	})
 	cluster.Network.SetDelay(oneWayDelay, oneWayDelay)
 	c := &loadedCluster{Cluster: cluster, t: t, roles: roles, backend: quirebackend.New(cluster.Connect())}
-	parameters := namespace.Parameters{FormatVersion: namespace.FormatVersion, ObjectCount: *objectCount, Seed: 1, ObjectBytes: 128, ManifestBytes: namespace.DefaultManifestBytes}
+	parameters := namespace.Parameters{FormatVersion: namespace.FormatVersion, ObjectCount: objectCount, Seed: 1, ObjectBytes: 128, ManifestBytes: namespace.DefaultManifestBytes}
 	if _, err := workload.Load(t.Context(), c.backend, workload.LoadOptions{Parameters: parameters, Part: workload.Part{Count: 1}, Concurrency: 16}); err != nil {
 		t.Fatal(err)
 	}
