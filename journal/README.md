@@ -21,6 +21,7 @@ Figures and names of tests here are history, taken at the commit that added them
 - [Which test confirms which promise](test-coverage.md)
 - [Measurements of the S3 gateway, text search and history](interface-measurements.md)
 - [Baseline](baseline.md)
+- [Tracing: the stages and nodes of one request](tracing.md)
 - [Where the time goes, by stage, node and resource](where-the-time-goes.md)
 - [Leads in backups that needed no change of the code](backup-leads.md)
 - [Roofline of the folder transaction](roofline.md), and [that of the first releases](roofline-first-releases.md)
@@ -124,6 +125,7 @@ Figures and names of tests here are history, taken at the commit that added them
 - [Replaced index pages and the memory limit](index-memory-pressure.md)
 - [The path index: a copy-on-write tree of slotted pages](path-index.md)
 - [Text segments and query evaluation](text-segments.md)
+- [Joined terms: every reading of a phrase, at a linear cost](joined-terms.md)
 - [Tokenizer](tokenizer.md)
 - [Extracting the text of documents](document-extraction.md)
 - [`indexed` only if no text was left unread](extraction-coverage.md)

@@ -46,5 +46,23 @@ A model-made tester found these. All but the last two were regressions.
 The tester broke that correction too. It took five digits for a number, also in Hebrew prose and in tables with empty cells, so a code now needs a letter. It lost spaced small capitals,
 a subtitle beside a large title, and aligned lines such as `ROOM 101`. Gaps are now measured in a track's median height, and a grid needs a row without a word (`TestSpacedLettersOfTwoSizesKeepTheirWords`).
 
-**Open, also in 0.5.0** (`TestKnownIssueUnevenGapsSplitAWordBetweenDrawnSpaces`). Chromium's synthesized small capitals in DejaVu Sans have uneven gaps without any letter spacing, and `Valued` is read as `Valu e d`.
+**Open in 0.5.0 and 0.6.0** (`TestKnownIssueUnevenGapsSplitAWordBetweenDrawnSpaces`). Chromium's synthesized small capitals in DejaVu Sans have uneven gaps without any letter spacing, and `Valued` is read as `Valu e d`.
 The second reading does not restore it. A reading that ignores small gaps in a line with drawn spaces was suggested, and not tried.
+
+## Uneven gaps, fixed in 0.7.0
+
+The corpus was 30 files that Chromium printed from the same 500 words, of which 182 are distinct: five fonts, each plain at two sizes and in small capitals at four. The 20 with small capitals missed 324 words together, and up to 35 each.
+
+**The suggested cause was wrong.** Making each narrow gap between drawn spaces a boundary recovered 7 of the 324. Chromium draws each small capital with an `ActualText`, and PDFium then reports the box of the ink:
+5 units high instead of 11, with gaps of 0.05 to 0.26 heights between letters. PDFium itself read the words correctly. `appendWords`, which restores the word gaps of Ghostscript, split them.
+
+| Option | Words missed | Cost on 40 manuals of TeX Live |
+|---|---|---|
+| Before | 324 | |
+| A gap below the page's word gaps is a boundary | 317 | Not measured |
+| Also each gap that only `appendWords` finds | 0 | Up to 199 new terms in a file, most of them false, like `themathfont` |
+| The same, but the first rule only on a page that draws its spaces (chosen) | 0 | At most 10 new terms in a file, and none lost |
+
+**Cost.** Words that Ghostscript separates only by character spacing also match as one word.
+
+**Tests.** `TestUnevenGapsBetweenDrawnSpacesKeepTheWord` and `TestSmallCapitalsWithActualTextKeepTheirWords` fail without the fix.

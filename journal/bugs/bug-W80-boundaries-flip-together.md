@@ -19,7 +19,9 @@ Every word of up to five fragments is found.
 boundaries with eight readings, and the joined and split readings have 63 words of context, which the longest phrase needs. With W81 and W89, 55 PDF files have 52% more term occurrences, and 354 PDF, HTML and OpenDocument files 17%. None lost a term.
 `TestPhraseMatchesWithAnyReadingOfThreeBoundaries` and `TestLongestPhraseMatchesWithAJoinedBoundary` cover it.
 
-**Still open.** A phrase that joins some boundaries and separates others can be missed if it spans four of them, or runs over eight words past them (`TestKnownIssuePhraseWithFourMixedBoundariesIsMissed`).
+**Open in 0.6.0.** A phrase that joins some boundaries and separates others can be missed if it spans four of them, or runs over eight words past them (`TestKnownIssuePhraseWithFourMixedBoundariesIsMissed`).
 Each further boundary doubles the readings. A complete fix needs an index with several terms at one position; that was not attempted.
+
+**Fixed in 0.7.0.** [Joined terms](../joined-terms.md) replace all these readings.
 
 **Test.** `TestPhraseMatchesWithMixedBoundaryReadings` failed before. The script passes; its first run ended in a setup error, since parallel runs shared a LibreOffice profile.

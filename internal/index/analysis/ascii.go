@@ -67,7 +67,7 @@ func (b *Batch) scanText(text []byte) {
 	for edges = edges[:edgeCount]; len(edges) >= 2; edges = edges[2:] {
 		switch start, end := edges[0], edges[1]; {
 		case !isASCII && hasNonASCII(padded, start, end):
-			b.scanUnicode(start, end)
+			b.scanFragments(start, end)
 		case end-start > MaxLiteralTermBytes:
 			b.appendLongASCIIToken(start, end)
 		default:

@@ -38,6 +38,9 @@ type Batch struct {
 	// masks and edges are scratch space of scanText.
 	masks []uint64
 	edges []uint32
+	// joinedText is scratch space of appendJoinedTerm.
+	joinedText        []byte
+	ignoresBoundaries bool
 }
 
 // NewTermBatch returns a batch whose only token has term, which is not folded.
@@ -72,6 +75,13 @@ func (t *Tokenizer) TokenizeBytes(body []byte, contentType string, visit func(*B
 	}
 }
 
+// TokenizeName is TokenizeBytes for a file name or a query, in which a boundary only separates words.
+func (t *Tokenizer) TokenizeName(name []byte, visit func(*Batch) bool) {
+	t.batch.ignoresBoundaries = true
+	t.TokenizeBytes(name, "", visit)
+	t.batch.ignoresBoundaries = false
+}
+
 // Tokenize is TokenizeBytes for a stream. It returns the first error of body other than io.EOF.
 func (t *Tokenizer) Tokenize(body io.Reader, contentType string, visit func(*Batch) bool) error {
 	var err error
@@ -87,15 +97,24 @@ func (t *Tokenizer) Tokenize(body io.Reader, contentType string, visit func(*Bat
 }
 
 // ListTerms returns all terms of body in order.
-func ListTerms(body []byte, contentType string) []string {
-	var terms []string
-	new(Tokenizer).TokenizeBytes(body, contentType, func(batch *Batch) bool {
+func ListTerms(body []byte, contentType string) (terms []string) {
+	new(Tokenizer).TokenizeBytes(body, contentType, collectTerms(&terms))
+	return terms
+}
+
+// ListNameTerms is ListTerms for TokenizeName.
+func ListNameTerms(name []byte) (terms []string) {
+	new(Tokenizer).TokenizeName(name, collectTerms(&terms))
+	return terms
+}
+
+func collectTerms(terms *[]string) func(*Batch) bool {
+	return func(batch *Batch) bool {
 		for _, token := range batch.Tokens {
-			terms = append(terms, string(batch.GetTerm(token)))
+			*terms = append(*terms, string(batch.GetTerm(token)))
 		}
 		return true
-	})
-	return terms
+	}
 }
 
 func (t *Tokenizer) tokenizeStream(text io.Reader, visit func(*Batch) bool) (err error) {

@@ -218,7 +218,7 @@ func FuzzTokenize(f *testing.F) {
 		if err != nil {
 			t.Fatal(err)
 		}
-		if len(text) < windowBytes {
+		if len(text) < windowBytes && !bytes.ContainsFunc(text, IsBoundary) {
 			checkTerms(t, body, contentType, listReferenceTerms(string(text)))
 		}
 	})

@@ -99,7 +99,7 @@ func (n *nameIndexer) extendIndex(p *page, index *nameIndex) *nameIndex {
 // appendPostings returns false, and appends nothing, if name exceeds maxIndexedTermCount.
 func (n *nameIndexer) appendPostings(name []byte, recordIndex uint64) bool {
 	start := len(n.postings)
-	n.tokenizer.TokenizeBytes(name, "", func(batch *analysis.Batch) bool {
+	n.tokenizer.TokenizeName(name, func(batch *analysis.Batch) bool {
 		for _, token := range batch.Tokens {
 			n.postings = append(n.postings, encodeTerm(aliasString(batch.GetTerm(token)))|recordIndex)
 		}

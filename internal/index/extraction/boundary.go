@@ -7,21 +7,21 @@ import (
 	"unicode"
 	"unicode/utf8"
 
-	"github.com/palisade-docs/quire/internal/index/extraction/pdfium"
+	"github.com/palisade-docs/quire/internal/index/analysis"
 )
 
 // An ambiguous boundary lies between two adjacent letters or digits that may or may not form one word, as before a superscript.
-// The first reading separates or joins them, and writeBoundaryReadings adds the alternatives.
+// The text keeps it, and the tokenizer gives the terms of both readings.
 const (
-	separatingBoundary = string(pdfium.SeparatingBoundary)
-	joiningBoundary    = string(pdfium.JoiningBoundary)
+	separatingBoundary = string(analysis.SeparatingBoundary)
+	joiningBoundary    = string(analysis.JoiningBoundary)
 	boundaryMarkers    = separatingBoundary + joiningBoundary
 )
 
 const (
-	// maxTrackedBytes bounds boundaryWriter.markedText between two writes.
+	// maxTrackedBytes bounds visibleReading.markedText between two writes.
 	maxTrackedBytes = 16 << 10
-	// retainedBytes is the end of markedText that remains at that limit, as context for a later boundary.
+	// retainedBytes is the end of markedText that remains at that limit, as context for a later omission.
 	retainedBytes = 1 << 10
 )
 
@@ -61,8 +61,8 @@ type boundaryWriter struct {
 }
 
 type boundaryState struct {
-	// markedText is the text since flushReadings, with its boundaries.
-	markedText      []byte
+	// lastCharacter is that of the current word, or 0.
+	lastCharacter   rune
 	pendingBoundary string
 	position        textPosition
 	visible         visibleReading
@@ -94,28 +94,16 @@ func (w *boundaryWriter) writeText(e *extractor, text []byte) {
 	if len(text) == 0 {
 		return
 	}
-	if boundary := w.pendingBoundary; boundary != "" {
-		previous, _ := utf8.DecodeLastRune(w.markedText)
-		if next, _ := utf8.DecodeRune(text); isWordPart(previous) && isWordPart(next) {
-			if unicode.IsDigit(previous) && ordinalSuffix.Match(text) {
-				boundary = joiningBoundary
-			}
-			if w.markedText = append(w.markedText, boundary...); boundary == separatingBoundary {
-				e.writeString(" ")
-			}
+	// A combining mark always belongs to the preceding character.
+	if next, _ := utf8.DecodeRune(text); w.pendingBoundary != "" && isWordPart(w.lastCharacter) && isWordPart(next) && !unicode.IsMark(next) {
+		if unicode.IsDigit(w.lastCharacter) && ordinalSuffix.Match(text) {
+			w.pendingBoundary = joiningBoundary
 		}
-		w.pendingBoundary = ""
+		e.writeString(w.pendingBoundary)
 	}
 	e.writeBytes(text)
-	for len(text) > 0 {
-		byteCount := min(len(text), maxTrackedBytes)
-		w.markedText, text = append(w.markedText, text[:byteCount]...), text[byteCount:]
-		if len(w.markedText) > maxTrackedBytes {
-			end := findWordStart(w.markedText, len(w.markedText)-retainedBytes)
-			e.writeBoundaryReadings(w.markedText[:end])
-			w.markedText = w.markedText[:copy(w.markedText, w.markedText[end:])]
-		}
-	}
+	w.lastCharacter, _ = utf8.DecodeLastRune(text)
+	w.pendingBoundary = ""
 }
 
 // findWordStart returns the offset after the last ASCII white space in the retainedBytes before limit, or else the start of the character at limit.
@@ -129,9 +117,9 @@ func findWordStart(text []byte, limit int) int {
 	return limit
 }
 
-// flushReadings writes the alternative readings of the boundaries so far as an aside.
+// flushReadings ends the word, and writes the visible reading so far as an aside.
 func (w *boundaryWriter) flushReadings(e *extractor) {
-	w.endWord(e)
+	w.endWord()
 	w.flushVisibleReading(e)
 }
 
@@ -140,10 +128,9 @@ func (w *boundaryWriter) flushVisibleReading(e *extractor) {
 }
 
 // endWord is flushReadings, except that the visible reading continues.
-func (w *boundaryWriter) endWord(e *extractor) {
-	e.writeBoundaryReadings(w.markedText)
+func (w *boundaryWriter) endWord() {
 	w.visible.addBreak()
-	w.markedText, w.pendingBoundary = w.markedText[:0], ""
+	w.lastCharacter, w.pendingBoundary = 0, ""
 }
 
 // openAside opens an aside of e, whose anchor may lie within a word or a phrase.
@@ -162,7 +149,7 @@ func (w *boundaryWriter) closeAside(e *extractor) {
 	}
 }
 
-// writeMarkedText writes both readings of text, which contains its boundaries.
+// writeMarkedText writes text, which contains its boundaries, without those that lie outside a word.
 func (e *extractor) writeMarkedText(text []byte) {
 	if !hasBoundary(text) {
 		e.writeBytes(text)
@@ -178,8 +165,6 @@ func (e *extractor) writeMarkedText(text []byte) {
 	writer.writeText(e, text)
 	writer.flushReadings(e)
 }
-
-func isBoundary(character rune) bool { return strings.ContainsRune(boundaryMarkers, character) }
 
 func hasBoundary(text []byte) bool {
 	return bytes.Contains(text, []byte(separatingBoundary)) || bytes.Contains(text, []byte(joiningBoundary))

@@ -198,7 +198,7 @@ func expectNoPhrase(t *testing.T, body string, phrases ...string) {
 		t.Fatal(err)
 	}
 	for _, phrase := range phrases {
-		if strings.Contains(" "+strings.Join(terms, " ")+" ", " "+phrase+" ") {
+		if hasPhrase(terms, phrase) {
 			t.Errorf("the terms %q include the phrase %q, which the text does not show", terms, phrase)
 		}
 	}
@@ -208,7 +208,7 @@ func TestPhraseDoesNotMatchAcrossBoundaryReadings(t *testing.T) {
 	expectNoPhrase(t, "<html>first m<sup>2</sup> last", "last first")
 	expectNoPhrase(t, "<html>first CO<sub>2</sub> per m<sup>2</sup> last", "last first")
 	expectNoPhrase(t, "<html>first L<sup>A</sup>T<sub>E</sub>X last", "last first", "last la", "la at", "ex lat")
-	expectNoPhrase(t, "<html><p>first m<sup>2</sup> last<p>second m<sup>3</sup> end", "end first", "last second m3")
+	expectNoPhrase(t, "<html><p>first m<sup>2</sup> last<p>second m<sup>3</sup> end", "end first", "m2 2", "2 m2", "m m2", "last m3")
 	expectNoPhrase(t, `{\rtf1 first m{\super 2} last\par end{\footnote note}}`, "note first")
 }
 

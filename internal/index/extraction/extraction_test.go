@@ -26,9 +26,9 @@ func expectTerms(t *testing.T, body []byte, variant Variant, expected string) {
 	}
 }
 
-// formatTerms joins the terms of text with spaces, and shows a phrase break as "|".
+// formatTerms joins the terms of text with spaces, and shows a phrase break as "|". A joined term follows a "+" for each marker.
 func formatTerms(text []byte) string {
-	return strings.ReplaceAll(strings.Join(analysis.ListTerms(text, ""), " "), string(analysis.PhraseBreak), "|")
+	return strings.NewReplacer(string(analysis.PhraseBreak), "|", analysis.JoinMarker+" ", "+").Replace(strings.Join(analysis.ListTerms(text, ""), " "))
 }
 
 const multipartHeader = "From: a\nContent-Type: multipart/mixed; boundary=b\n\n"
@@ -84,8 +84,8 @@ func TestTextOfExamples(t *testing.T) {
 		example{"pdf", extractiontest.BuildPDF(`K\374ndigung 2024`), "kundigung 2024"},
 		example{"pdf after a byte order mark and a line break", append([]byte("\ufeff\r\n"), extractiontest.BuildPDF("text")...), "text"},
 		example{"pdf with character spacing", extractiontest.BuildPDFFromStream(
-			"BT /F1 10 Tf 72 700 Td (An) Tj 2.5 Tc (yw) Tj 0 Tc [250 (ord)] TJ 0 -14 Td 2 Tc (TITLE) Tj ET", "", ""), "any word title"},
-		example{"pdf with a hyphen", extractiontest.BuildPDFFromStream("BT /F1 12 Tf 72 700 Td (the fore-) Tj 0 -14 Td (cast is) Tj ET", "", ""), "the forecast is | the fore cast is"},
+			"BT /F1 10 Tf 72 700 Td (An) Tj 2.5 Tc (yw) Tj 0 Tc [250 (ord)] TJ 0 -14 Td 2 Tc (TITLE) Tj ET", "", ""), "any word +anyword title"},
+		example{"pdf with a hyphen", extractiontest.BuildPDFFromStream("BT /F1 12 Tf 72 700 Td (the fore-) Tj 0 -14 Td (cast is) Tj ET", "", ""), "the fore cast +forecast is"},
 	) {
 		t.Run(test.name, func(t *testing.T) {
 			expectTerms(t, test.body, Variant{}, test.expected)

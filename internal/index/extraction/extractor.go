@@ -52,6 +52,10 @@ type extractor struct {
 	err error
 }
 
+func newExtractor(ctx context.Context, output io.Writer, limits budget) *extractor {
+	return &extractor{ctx: ctx, output: bufio.NewWriter(output), budget: limits, alternativeTextBytes: limits.textBytes, readingBreakBytes: limits.textBytes / 2}
+}
+
 // WriteText writes the text of body to output as UTF-8. The error is a SkipReason if body has no
 // text to index, in which case the caller must discard what was written, or Partial if the text is incomplete.
 func WriteText(ctx context.Context, output io.Writer, body []byte, variant Variant) error {
@@ -68,7 +72,7 @@ func writeTextWithBudget(ctx context.Context, output io.Writer, body []byte, var
 			err = Damaged
 		}
 	}()
-	e := extractor{ctx: ctx, output: bufio.NewWriter(output), budget: limits, alternativeTextBytes: limits.textBytes, readingBreakBytes: limits.textBytes / 2}
+	e := newExtractor(ctx, output, limits)
 	reason := e.extractBody(body, variant)
 	if errors.Is(e.err, spillmemory.ErrCannotSpill) {
 		// The buffered output may end with the separators of an incomplete page, which a retry could not continue.

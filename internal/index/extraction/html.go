@@ -120,7 +120,7 @@ func (e *extractor) writeVisibleText(tokenizer *html.Tokenizer, allowsCDATA bool
 			case hasInitial, isAmbiguousElement(element):
 				boundaries.markBoundary(separatingBoundary)
 			default:
-				boundaries.endWord(e)
+				boundaries.endWord()
 				e.writeBreak()
 				isStyled, invisible.depth = hasStyle, 0
 			}

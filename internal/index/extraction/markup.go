@@ -94,7 +94,7 @@ func (w *markupWriter) applyTag(localName string, depthChange int) elementRole {
 		w.boundaries.markBoundary(joiningBoundary)
 	}
 	if role&roleBreak != 0 && w.hasText {
-		w.boundaries.endWord(w.extractor)
+		w.boundaries.endWord()
 		w.writeBreak()
 		w.hasText = false
 	}

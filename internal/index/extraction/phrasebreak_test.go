@@ -40,20 +40,25 @@ func TestPhraseMatchesAcrossAdjacentAsides(t *testing.T) {
 	expectPhrases(t, []string{buildWordFile("", "<p><rt><t>とう</t></rt><t>東</t><rt><t>きょう</t></rt><t>京</t></p>")}, "東 京", "と う き ょ う")
 }
 
-func TestPhraseMatchesWithAnyReadingOfThreeBoundaries(t *testing.T) {
-	const body = "<html>a<sup>1</sup> b<sup>2</sup> c<sup>3</sup> d<sub>4</sub> e<sup>5</sup>"
+func TestPhraseMatchesWithAnyReadingOfItsBoundaries(t *testing.T) {
 	words := strings.Fields("a1 b2 c3 d4 e5")
-	for start := range len(words) - 2 {
-		for mask := range 8 {
-			phrase := slices.Clone(words[start : start+3])
+	for _, filler := range []string{" ", strings.Repeat(" word", 12) + " ", "<p>"} {
+		body := "<html>" + strings.ReplaceAll("a<sup>1</sup> b<sup>2</sup> c<sup>3</sup> d<sub>4</sub> e<sup>5</sup>", " ", filler)
+		for mask := range 1 << len(words) {
+			phrase := slices.Clone(words)
 			for index, word := range phrase {
 				if mask>>index&1 == 1 {
 					phrase[index] = word[:1] + " " + word[1:]
 				}
 			}
-			expectPhrase(t, body, Variant{}, strings.Join(phrase, " "))
+			expectPhrase(t, body, Variant{}, strings.Join(phrase, strings.Replace(filler, "<p>", " ", 1)))
 		}
 	}
+	expectPhrase(t, "<html>10 m<sup>2</sup> or 20 m<sup>3</sup> yearly<sup>1</sup> and daily<sup>2</sup>", Variant{}, "10 m2 or 20 m3 yearly 1 and daily 2")
+}
+
+func TestBoundaryBeforeACombiningMarkSplitsNoWord(t *testing.T) {
+	expectTerms(t, []byte("<html>क<span class=vowel>िताब</span>"), Variant{}, "किताब")
 }
 
 func TestLongestPhraseMatchesWithAJoinedBoundary(t *testing.T) {

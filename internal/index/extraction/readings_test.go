@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
-	"io"
 	"strings"
 	"testing"
 
@@ -82,40 +81,44 @@ func TestAlternativeReadingsHaveTheirOwnBudget(t *testing.T) {
 	} {
 		var text bytes.Buffer
 		err := writeTextWithBudget(t.Context(), &text, []byte(test.body), PlainVariant, limits)
-		if !errors.Is(err, test.expected) || !strings.Contains(text.String(), "walrus") {
+		if !errors.Is(err, test.expected) || !strings.Contains(formatTerms(text.Bytes()), "walrus") {
 			t.Errorf("%s: text %q and error %v, expected the word \"walrus\" and error %v", name, &text, err, test.expected)
 		}
 	}
 }
 
 func TestPhraseBreaksOfReadingsHaveTheirOwnBudget(t *testing.T) {
-	body := []byte("<html>" + strings.Repeat("<p>acid H<sub>2</sub>SO<sub>4</sub></p>", 100))
-	var text bytes.Buffer
-	if err := WriteText(t.Context(), &text, body, Variant{}); err != nil {
-		t.Fatal(err)
+	const readingCount, reading = 100, "acid h2so4"
+	writeReadings := func(budgetBytes int) (byteCount int, isPartial bool) {
+		var text bytes.Buffer
+		e := newExtractor(t.Context(), &text, budget{textBytes: budgetBytes})
+		for range readingCount {
+			e.writeSeparateReading(reading)
+		}
+		if e.flushAsides(); e.err != nil || e.output.Flush() != nil {
+			t.Fatal(e.err)
+		}
+		return text.Len(), e.isPartial
 	}
-	_, readings, _ := strings.Cut(text.String(), phraseBreakText)
-	limits := defaultBudget
-	limits.textBytes = len(strings.ReplaceAll(readings, phraseBreakText, "\n"))
-	if err := writeTextWithBudget(t.Context(), io.Discard, body, Variant{}, limits); err != nil {
-		t.Errorf("error %v with a budget of %d bytes, which holds the readings without their phrase breaks", err, limits.textBytes)
+	budgetBytes := readingCount * len(reading+"\n")
+	if _, isPartial := writeReadings(budgetBytes); isPartial {
+		t.Errorf("the text is partial with a budget of %d bytes, which holds the readings without their phrase breaks", budgetBytes)
 	}
-	limits.textBytes /= 2
-	text.Reset()
-	if err := writeTextWithBudget(t.Context(), &text, body, Variant{}, limits); !errors.Is(err, Partial) || text.Len() > 5*limits.textBytes/2 {
-		t.Errorf("%d bytes and error %v with a budget of %d bytes, expected at most 2.5 budgets and %v", text.Len(), err, limits.textBytes, Partial)
+	budgetBytes /= 2
+	if byteCount, isPartial := writeReadings(budgetBytes); !isPartial || byteCount > 5*budgetBytes/2 {
+		t.Errorf("%d bytes and isPartial %t with a budget of %d bytes, expected at most 2.5 budgets and true", byteCount, isPartial, budgetBytes)
 	}
 }
 
-func TestReadingsAboveOneChunkAreWrittenInOrder(t *testing.T) {
-	const paragraphCount = 3 * asideChunkBytes / 10
+func TestAsidesAboveOneChunkAreWrittenInOrder(t *testing.T) {
+	const imageCount = 3 * asideChunkBytes / 10
 	var body, expected, text bytes.Buffer
-	body.WriteString("<html>")
-	for index := range paragraphCount {
-		fmt.Fprintf(&body, "<p>x<sub>%d</sub></p>", index)
+	body.WriteString("<html>main")
+	for index := range imageCount {
+		fmt.Fprintf(&body, `<img alt="x %d">`, index)
 		fmt.Fprintf(&expected, " | x %d", index)
 	}
 	if err := WriteText(t.Context(), &text, body.Bytes(), Variant{}); err != nil || !strings.HasSuffix(formatTerms(text.Bytes()), expected.String()) {
-		t.Errorf("error %v, expected none and the readings of all %d paragraphs", err, paragraphCount)
+		t.Errorf("error %v, expected none and the asides of all %d images", err, imageCount)
 	}
 }

@@ -131,3 +131,19 @@ func TestSpacedLettersOfTwoSizesKeepTheirWords(t *testing.T) {
 	title := "/F1 40 Tf " + drawLetters("northwind", 26, 0) + "/F1 10 Tf 40 0 Td " + drawLetters("annual", 11, 0)
 	expectPhrase(t, buildMonospacedPDF(title), Variant{}, "northwind annual")
 }
+
+func TestUnevenGapsBetweenDrawnSpacesKeepTheWord(t *testing.T) {
+	expectPhrases(t, []string{buildMonospacedPDF("[(our valu)-220(ed partners)] TJ"), buildMonospacedPDF("[(our v)-300(alu)-420(e)-250(d partners)] TJ")}, "our valued partners")
+	expectNoPhrase(t, buildMonospacedPDF("[(our valued)-600(partners say)] TJ"), "valuedpartners")
+	// TeX draws no spaces, and shrinks the gaps of a justified line.
+	expectNoPhrase(t, buildMonospacedPDF("[(our)-600(valued)-400(partners)-600(say)] TJ"), "valuedpartners")
+}
+
+// Chromium draws each small capital with an ActualText, whose box lacks the side bearings.
+func TestSmallCapitalsWithActualTextKeepTheirWords(t *testing.T) {
+	var operators strings.Builder
+	for _, letter := range "available licenses" {
+		fmt.Fprintf(&operators, "/Span<</ActualText(%c)>>BDC (%s) Tj EMC ", letter, strings.ToUpper(string(letter)))
+	}
+	expectPhrase(t, buildStandardPDF(operators.String()), Variant{}, "available licenses")
+}

@@ -6,14 +6,40 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/palisade-docs/quire/internal/index/analysis"
 	"github.com/palisade-docs/quire/internal/index/extraction/extractiontest"
 )
+
+// hasPhrase reports whether terms has phrase as analysis.JoinMarker defines it. In phrase, "|" is a phrase break.
+func hasPhrase(terms []string, phrase string) bool {
+	expected := strings.Fields(strings.ReplaceAll(phrase, "|", string(analysis.PhraseBreak)))
+	// isMatched has the pairs of a number of ordinary terms, and a number of expected terms that end there.
+	isMatched, ordinaryCount, coveredCount := map[[2]int]bool{}, 0, 0
+	for index, term := range terms {
+		if term == analysis.JoinMarker {
+			coveredCount++
+			continue
+		}
+		if index == 0 || terms[index-1] != analysis.JoinMarker {
+			ordinaryCount, coveredCount = ordinaryCount+1, 1
+		}
+		for matchedCount := range expected {
+			if term == expected[matchedCount] && (matchedCount == 0 || isMatched[[2]int{ordinaryCount - coveredCount, matchedCount}]) {
+				isMatched[[2]int{ordinaryCount, matchedCount + 1}] = true
+			}
+		}
+		if isMatched[[2]int{ordinaryCount, len(expected)}] {
+			return true
+		}
+	}
+	return false
+}
 
 func expectPhrase(t *testing.T, body string, variant Variant, phrase string) {
 	t.Helper()
 	var text bytes.Buffer
 	err := WriteText(t.Context(), &text, []byte(body), variant)
-	if terms := formatTerms(text.Bytes()); err != nil || !strings.Contains(" "+terms+" ", " "+phrase+" ") {
+	if terms := formatTerms(text.Bytes()); err != nil || !hasPhrase(analysis.ListTerms(text.Bytes(), ""), phrase) {
 		t.Errorf("body %q has the terms %q and error %v, expected the phrase %q", body, terms, err, phrase)
 	}
 }

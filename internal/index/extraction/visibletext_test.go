@@ -66,12 +66,13 @@ func TestTextOutsideParagraphsIsExtracted(t *testing.T) {
 		`{\rtf1 a{\pict{\*\picprop b}\emfblip{\*\blipuid 00}` + hex.EncodeToString([]byte(buildEMF())) + `}b}`:                            "ab",
 		`<html><input value=one><input value=no type=hidden><input placeholder=two><img alt=three>`:                                       "one | two | three",
 		`<html><textarea>a <one></textarea>`:                                                                                              "a one",
-		`<html><a href=a>Home</a><a href=b>About</a>`:                                                                                     "homeabout | home about",
+		`<html><a href=a>Home</a><a href=b>About</a>`:                                                                                     "homeabout",
 		buildPDFPage("", "BT /F1 10 Tf 0 1 -1 0 99 300 Tm (Axis) Tj 18.9 0 Td (w) Tj 7.2 0 Td (ord) Tj ET"):                               "axisword",
 		buildPDFPage("", "9 0 0 9 0 0 cm BI /W 1/H 1/BPC 8/CS/G ID a EI"):                                                                 "readable",
 	} {
 		expectPhrase(t, body, Variant{}, phrase)
 	}
+	expectPhrase(t, `<html><a href=a>Home</a><a href=b>About</a>`, Variant{}, "home about")
 }
 
 func TestDisplayedTextThatIsNotExtractedMakesTheDocumentPartial(t *testing.T) {

@@ -10,7 +10,7 @@ import (
 )
 
 // skippedTermPrefix and a reason form the only term of a skipped document, so merges and files carry
-// the reason like any term. No word starts with it.
+// the reason like any term. Neither a word nor analysis.JoinMarker starts with it.
 const skippedTermPrefix = "\x02"
 
 // AddSkipped is AddBytes for a body whose text is not indexed for reason.

@@ -7,6 +7,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"github.com/palisade-docs/quire/internal/index/analysis"
 	"github.com/palisade-docs/quire/internal/index/segment"
 )
 
@@ -29,6 +30,10 @@ func (e *evaluator) evaluateClause(c *clause) ordinalSet {
 		if infos = append(infos, e.findTerm(term)); infos[len(infos)-1].DocumentCount == 0 {
 			return result
 		}
+	}
+	if len(c.terms) > 1 {
+		// A lookup would move e.terms within the expansion of a prefix.
+		e.markerInfo = e.findTerm(analysis.JoinMarker)
 	}
 	// An object frequency needs the whole scope, unless it is the dictionary's document count.
 	isScoring, isCountKnown := c.scoringIndex >= 0, e.isUniform && len(c.terms) == 1 && !c.isPrefix
@@ -144,8 +149,9 @@ func appendTermHits(hits []hit, postings *segment.PostingIterator, filter ordina
 // appendPhraseHits intersects a filter and the document lists, rarest first, and reads positions only
 // for the documents in all of them. findNext is the filter's ordinalSet.findNext.
 func (e *evaluator) appendPhraseHits(hits []hit, infos []segment.TermInfo, findNext func(start uint32) (uint32, bool)) []hit {
-	iterators := e.startPostings(infos)
-	defer e.chargeIterators(iterators, termWork*int64(len(infos)))
+	allIterators := e.startPostings(append(append(make([]segment.TermInfo, 0, 8), infos...), e.markerInfo))
+	defer e.chargeIterators(allIterators, termWork*int64(len(infos)))
+	iterators, markers, hasMarkers := allIterators[:len(infos)], allIterators[len(infos)], e.markerInfo.DocumentCount > 0
 	order := make([]int, 0, MaxClauseTerms)
 	for index := range infos {
 		order = append(order, index)
@@ -162,10 +168,16 @@ nextTarget:
 				continue nextTarget
 			}
 		}
-		if frequency := e.countPhrases(iterators, order); frequency > 0 {
+		var frequency uint32
+		if hasMarkers = hasMarkers && markers.Seek(target); hasMarkers && markers.GetOrdinal() == target {
+			frequency = e.countJoinedPhrases(iterators, markers)
+		} else {
+			frequency = e.countPhrases(iterators, order)
+		}
+		if frequency > 0 {
 			hits = append(hits, hit{target, frequency})
 		}
-		if !e.chargeIterators(iterators, 2*int64(len(iterators))) {
+		if !e.chargeIterators(allIterators, 2*int64(len(iterators))) {
 			break
 		}
 		target++

@@ -51,14 +51,17 @@ type evaluator struct {
 
 	// foundTerms caches the dictionary lookups in the segment.
 	foundTerms map[string]segment.TermInfo
+	// markerInfo is that of analysis.JoinMarker in the segment, while a phrase is evaluated.
+	markerInfo segment.TermInfo
 
-	terms         segment.TermIterator
-	postings      []*segment.PostingIterator
-	setBuffer     []uint64
-	frequencies   []uint32
-	clauseHits    []hit
-	termHits      []hit
-	expansionHits []hit
+	terms          segment.TermIterator
+	postings       []*segment.PostingIterator
+	setBuffer      []uint64
+	frequencies    []uint32
+	clauseHits     []hit
+	termHits       []hit
+	expansionHits  []hit
+	partialMatches []partialMatch
 }
 
 var evaluatorPool = sync.Pool{New: func() any {

@@ -83,11 +83,7 @@ func (c *corpus) computeScores(query *Query, scope bitmapScope) map[uint32]float
 		objectCount += keyCount
 		tokenCount += keyCount * float64(len(terms))
 		for clauseIndex, clause := range query.scoringClauses {
-			for index := range terms {
-				if clause.isAtStart(terms[index:]) {
-					counts[clauseIndex]++
-				}
-			}
+			counts[clauseIndex] = float64(clause.countOccurrences(terms))
 			objectFrequencies[clauseIndex] += keyCount * min(1, counts[clauseIndex])
 		}
 		if query.MatchTerms(terms) {

@@ -56,10 +56,11 @@ func (m *NameMatcher) FindClauses(name []byte) (found ClauseSet) {
 	if !m.mayContainClause(name) {
 		return 0
 	}
-	m.tokenizer.TokenizeBytes(name, "", func(batch *analysis.Batch) bool {
+	m.tokenizer.TokenizeName(name, func(batch *analysis.Batch) bool {
+		terms := getBatchTerms(batch)
 		for clauseIndex, c := range m.clauses {
 			for tokenIndex := range batch.Tokens {
-				if c.isAtToken(batch, tokenIndex) {
+				if terms.findOccurrence(c, tokenIndex) != nil {
 					found |= 1 << clauseIndex
 				}
 			}

@@ -168,7 +168,7 @@ func (l *lexeme) scanText(text string) (rest string, err error) {
 		l.symbol = content
 		return rest, nil
 	}
-	switch terms := analysis.ListTerms([]byte(content), ""); {
+	switch terms := analysis.ListNameTerms([]byte(content)); {
 	case len(terms) > MaxClauseTerms:
 		return "", errcode.New(errcode.TooLarge, "text query at position %d: the phrase has %d terms; the limit is %d", l.offset, len(terms), MaxClauseTerms)
 	case isPrefix && len(terms) > 0 && len(terms[len(terms)-1]) > analysis.MaxLiteralTermBytes:

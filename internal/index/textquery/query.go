@@ -2,7 +2,6 @@ package textquery
 
 import (
 	"slices"
-	"strings"
 
 	"github.com/palisade-docs/quire/internal/index/analysis"
 )
@@ -30,22 +29,13 @@ type node struct {
 	clause   *clause
 }
 
-// clause is a word or a phrase: terms at consecutive positions.
+// clause is a word or a phrase: terms of which each starts where the previous one ends.
 type clause struct {
 	terms []string
 	// isPrefix makes the last term match every term that starts with it.
 	isPrefix bool
 	// scoringIndex is the index in Query.scoringClauses, or -1.
 	scoringIndex int
-}
-
-// isAtStart reports whether terms starts with an occurrence of the clause.
-func (c *clause) isAtStart(terms []string) bool {
-	last := len(c.terms) - 1
-	if len(terms) <= last || !slices.Equal(terms[:last], c.terms[:last]) {
-		return false
-	}
-	return terms[last] == c.terms[last] || (c.isPrefix && strings.HasPrefix(terms[last], c.terms[last]))
 }
 
 // MatchesWithoutClauses reports whether an object that has none of the clauses matches, as for "NOT draft".
@@ -60,14 +50,7 @@ func (q *Query) MatchBody(body []byte, contentType string) bool {
 
 // MatchTerms is MatchBody for the result of analysis.ListTerms.
 func (q *Query) MatchTerms(terms []string) bool {
-	return q.root.matchClauses(func(c *clause) bool {
-		for index := range terms {
-			if c.isAtStart(terms[index:]) {
-				return true
-			}
-		}
-		return false
-	})
+	return q.root.matchClauses(func(c *clause) bool { return c.countOccurrences(terms) > 0 })
 }
 
 func (n *node) matchClauses(hasClause func(*clause) bool) bool {

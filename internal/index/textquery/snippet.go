@@ -3,6 +3,7 @@ package textquery
 import (
 	"io"
 	"math/bits"
+	"slices"
 	"strings"
 	"unicode"
 	"unicode/utf8"
@@ -27,7 +28,11 @@ type Snippet struct {
 }
 
 // span is an occurrence of a scoring clause in the text of a batch.
-type span struct{ start, end, clauseIndex int }
+type span struct {
+	start, end, clauseIndex int
+	// termEnds has the end of each of its terms.
+	termEnds []int
+}
 
 // BuildSnippet returns an excerpt around an occurrence of the scoring clauses in the first
 // MaxSnippetScanBytes of body, or the start of the body if there is none. It stops reading at the
@@ -51,30 +56,28 @@ func (q *Query) BuildSnippet(body io.Reader, contentType string) (Snippet, error
 func (q *Query) findSpans(batch *analysis.Batch) []span {
 	const maxSpanCount = 1024
 	var spans []span
+	terms := getBatchTerms(batch)
 	for index := 0; index < len(batch.Tokens) && len(spans) < maxSpanCount; index++ {
 		for clauseIndex, c := range q.scoringClauses {
-			if c.isAtToken(batch, index) {
-				spans = append(spans, span{int(batch.Tokens[index].Start), int(batch.Tokens[index+len(c.terms)-1].End), clauseIndex})
+			if indexes := terms.findOccurrence(c, index); indexes != nil {
+				found := span{start: int(batch.Tokens[indexes[0]].Start), end: int(batch.Tokens[index].End), clauseIndex: clauseIndex}
+				for _, termIndex := range indexes {
+					found.termEnds = append(found.termEnds, int(batch.Tokens[termIndex].End))
+				}
+				spans = append(spans, found)
 			}
 		}
 	}
+	slices.SortStableFunc(spans, func(a, b span) int { return a.start - b.start })
 	return spans
 }
 
-func (c *clause) isAtToken(batch *analysis.Batch, start int) bool {
-	if start+len(c.terms) > len(batch.Tokens) {
-		return false
+// separatesWords reads the boundary at offset as the first span that contains it does, or else by its kind.
+func separatesWords(boundary rune, offset int, spans []span) bool {
+	if index := slices.IndexFunc(spans, func(s span) bool { return s.start < offset && offset < s.end }); index >= 0 {
+		return slices.Contains(spans[index].termEnds, offset)
 	}
-	for index, expected := range c.terms {
-		term := batch.GetTerm(batch.Tokens[start+index])
-		if c.isPrefix && index == len(c.terms)-1 {
-			term = term[:min(len(term), len(expected))]
-		}
-		if string(term) != expected {
-			return false
-		}
-	}
-	return true
+	return boundary == analysis.SeparatingBoundary
 }
 
 // chooseFirstSpan returns the index of the first span whose excerpt has the most distinct clauses.
@@ -132,8 +135,13 @@ func renderSnippet(batch *analysis.Batch, spans []span) Snippet {
 	excerpt := strings.TrimSuffix(string(batch.Text[start:end]), "\ufffd")
 	var text []byte
 	var highlights [][2]int
-	isSpacePending, highlightEnd := false, -1
+	isSpacePending, highlightEnd, allSpans := false, -1, spans
 	for index, character := range excerpt {
+		offset := start + index
+		if analysis.IsBoundary(character) {
+			isSpacePending = isSpacePending || len(text) > 0 && separatesWords(character, offset, allSpans)
+			continue
+		}
 		if unicode.IsSpace(character) || unicode.IsControl(character) || character == analysis.PhraseBreak {
 			isSpacePending = len(text) > 0
 			continue
@@ -141,7 +149,6 @@ func renderSnippet(batch *analysis.Batch, spans []span) Snippet {
 		if isSpacePending {
 			text, isSpacePending = append(text, ' '), false
 		}
-		offset := start + index
 		for ; len(spans) > 0 && spans[0].start <= offset; spans = spans[1:] {
 			if offset > highlightEnd {
 				highlights = append(highlights, [2]int{len(text), len(text)})

@@ -35,6 +35,8 @@ func TestBuildSnippet(t *testing.T) {
 		{"b", "\xff\xfea\x00 \x00B\x00", "a [B]"},
 		{"NOT x", "one two", "one two"},
 		{"m2", "m 2\n\u115f\nm2\n\u115f\n", "m 2 [m2]"},
+		{"pure", "pure H\ufdd12\ufdd1O per m\ufdd02", "[pure] H2O per m 2"},
+		{`"h 2o per m2"`, "pure H\ufdd12\ufdd1O per m\ufdd02", "pure [H 2O per m2]"},
 		{"x", "", ""},
 		{"x y", "x " + filler + "y x", filler[:43] + "[y] [x]"},
 		{"x", strings.Repeat(filler, 400) + "x", filler[:43] + "[x]"},

@@ -5,13 +5,8 @@ import (
 	"math"
 	"slices"
 	"unicode"
-)
 
-// SeparatingBoundary and JoiningBoundary stand in the text of a page between adjacent letters or digits that may or may not form
-// one word. They more likely separate two words, as before a superscript, or belong to one, as after a drop cap.
-const (
-	SeparatingBoundary = '\ufdd0'
-	JoiningBoundary    = '\ufdd1'
+	"github.com/palisade-docs/quire/internal/index/analysis"
 )
 
 // WideGap stands in the text of a page after a hyphen that more than a word space separates from the rest of its line, such as a margin note.
@@ -30,7 +25,7 @@ const (
 )
 
 func isSeparator(code rune) bool {
-	return unicode.IsSpace(code) || code == SeparatingBoundary || code == JoiningBoundary
+	return unicode.IsSpace(code) || analysis.IsBoundary(code)
 }
 
 func isLineBreak(g glyph) bool { return g.code == '\n' }
@@ -81,6 +76,8 @@ func (r *textReader) markBoundaries(glyphs []glyph) []glyph {
 				}
 				if boundary := r.findBoundary(marked[previousIndex], current, marked[end:]); boundary != 0 {
 					marked = append(marked[:end], glyph{code: boundary})
+				} else if len(marked) == end+1 && marked[end].code == ' ' && r.mayLieWithinWord(marked[previousIndex], current) && !r.isDrawnSpace(marked[end]) {
+					marked[end].code = analysis.SeparatingBoundary
 				}
 			}
 			previousIndex = len(marked)
@@ -102,7 +99,7 @@ func (r *textReader) findBoundary(previous, current glyph, separators []glyph) r
 	}
 	if previous.top != current.top || previous.bottom != current.bottom {
 		if boundary := r.findScriptBoundary(previous, current); boundary != 0 && len(separators) > 0 {
-			return SeparatingBoundary
+			return analysis.SeparatingBoundary
 		} else if boundary != 0 {
 			return boundary
 		}
@@ -115,7 +112,7 @@ func (r *textReader) findBoundary(previous, current glyph, separators []glyph) r
 	height, gap = max(previous.getHeight(), current.getHeight()), getGap(previous, current)
 	hasStroke := unicode.ToLower(current.code) == 'l' && len(separators) == 1 && gap < minWordGap*height/4
 	if gap < minWordGap*height && current.left > previous.left && (previous.hasAccent || current.hasAccent || hasStroke) {
-		return JoiningBoundary
+		return analysis.JoiningBoundary
 	}
 	return 0
 }
@@ -134,9 +131,9 @@ func (r *textReader) findScriptBoundary(previous, current glyph) rune {
 		return 0
 	}
 	if isSubscript := getSize(current) < getSize(previous) && shift < 0 || getSize(previous) < getSize(current) && shift > 0; isSubscript {
-		return JoiningBoundary
+		return analysis.JoiningBoundary
 	}
-	return SeparatingBoundary
+	return analysis.SeparatingBoundary
 }
 
 // attachDropCaps moves each drop cap before the first line beside it. A file may draw it anywhere, and PDFium sorts it into the line of its baseline.
@@ -153,7 +150,7 @@ func (r *textReader) attachDropCaps(glyphs []glyph) []glyph {
 			continue
 		}
 		initial.isDropCap, glyphs[index] = true, glyph{code: ' '}
-		glyphs = slices.Insert(glyphs, target, glyph{code: ' '}, initial, glyph{code: JoiningBoundary})
+		glyphs = slices.Insert(glyphs, target, glyph{code: ' '}, initial, glyph{code: analysis.JoiningBoundary})
 	}
 	return glyphs
 }

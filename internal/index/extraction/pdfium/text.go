@@ -5,6 +5,8 @@ import (
 	"math"
 	"slices"
 	"unicode/utf16"
+
+	"github.com/palisade-docs/quire/internal/index/analysis"
 )
 
 const (
@@ -46,6 +48,8 @@ type textReader struct {
 	hasUncertainOrder bool
 	// spacedPassages is the result of collectSpacedPassages.
 	spacedPassages []string
+	// maxLetterGap is the result of estimateMaxLetterGap for the current batch.
+	maxLetterGap float32
 }
 
 func (i *instance) readText(textPage uint64) Page {
@@ -102,6 +106,7 @@ func (r *textReader) readMatrix(g glyph) []byte {
 func (r *textReader) appendGlyphs(glyphs []glyph) {
 	glyphs = r.sortLines(r.attachAccents(glyphs))
 	clusters := r.placeClusters(glyphs)
+	r.maxLetterGap = estimateMaxLetterGap(clusters)
 	r.collectDisplacedLines(clusters)
 	r.collectSpacedPassages(clusters)
 	for _, current := range r.markBoundaries(r.attachDropCaps(glyphs)) {
@@ -137,7 +142,8 @@ func decodeFloat(encoded []byte) float32 {
 }
 
 // appendWords appends run, which has no white space, with a space at each word gap. PDFium misses the
-// gaps that Ghostscript writes as character spacing.
+// gaps that Ghostscript writes as character spacing. Between letters such a gap is ambiguous: the box of a glyph with
+// ActualText, as in the small capitals of Chromium, lacks its side bearings.
 func appendWords(units []uint16, run []glyph) []uint16 {
 	restoreLogicalOrder(run)
 	letterSpacing := float32(math.MaxFloat32)
@@ -152,7 +158,11 @@ func appendWords(units []uint16, run []glyph) []uint16 {
 			units = append(units, ' ')
 		} else if height := current.top - current.bottom; index > 0 && height > 0 && current.left-run[index-1].right-letterSpacing > minWordGap*height &&
 			!isRightToLeftMark(current.code) && !isRightToLeftMark(run[index-1].code) {
-			units = append(units, ' ')
+			separator := uint16(' ')
+			if canJoin(run[index-1], current) {
+				separator = analysis.SeparatingBoundary
+			}
+			units = append(units, separator)
 		}
 		units = appendCode(units, current.code)
 	}
