@@ -1,9 +1,12 @@
 package quire
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"time"
 
+	"github.com/palisade-docs/quire/internal/base/lifetime"
 	"github.com/palisade-docs/quire/internal/client/routing"
 	"github.com/palisade-docs/quire/internal/rpc/api"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
@@ -63,6 +66,34 @@ func (c *Client) Purge(ctx context.Context, prefix string, options ...TransferOp
 		Prefix: &prefix, Snapshot: snapshot, AllowPartialName: scope.AllowsPartialName, AllowWholeStore: scope.AllowsWholeStore,
 	})
 	return response.GetVersion(), err
+}
+
+// erasurePollInterval is the pause between the requests of WaitForErasure.
+const erasurePollInterval = 5 * time.Second
+
+// WaitForErasure returns once every node has erased the bytes of all purges so far from its files. That takes about half an hour
+// with default settings, and has no limit while a node is down or an earlier snapshot is open. It outlasts outages, and needs the right status.
+//
+// onProgress, unless it is nil, is called with each new reason for the wait.
+func (c *Client) WaitForErasure(ctx context.Context, onProgress func(waitingFor string)) error {
+	var first *quirev1.GetErasureStatusResponse
+	for reported := ""; ; lifetime.Sleep(ctx, erasurePollInterval) {
+		response, err := sendRequest(ctx, c, &routing.Options{}, api.GetErasureStatus.Call, &quirev1.GetErasureStatusRequest{})
+		waitingFor := response.GetWaitingFor()
+		switch first = cmp.Or(first, response); {
+		case err == nil && response.ErasedTimeMs >= first.LastPurgeTimeMs:
+			return nil
+		case err == nil:
+		case ctx.Err() != nil || !errors.Is(err, ErrUnavailable) && !errors.Is(err, ErrOverloaded):
+			return err
+		default:
+			waitingFor = "an answer of the cluster"
+		}
+		if onProgress != nil && waitingFor != reported {
+			onProgress(waitingFor)
+		}
+		reported = waitingFor
+	}
 }
 
 // readRetentionSnapshot returns a fresh version, without the right read.

@@ -199,7 +199,7 @@ func (n *Node) startComponents(env environment.Environment, fence *membership.Fe
 		return err
 	}
 	garbage := collector.Start(collector.Config{DropIndexes: dropIndexes, Environment: env, Replica: replica, Shards: shards, Holder: holder, Blobs: blobs, Sequencer: leader, IsLeader: n.isLeader,
-		EraseCopies: n.erasePurgedCopies})
+		EraseCopies: n.erasePurgedCopies, AreIndexesErased: indexes.IsErased, ErasurePath: n.getPath(erasureFileName), IsFirstStart: n.member.IsFirstStart})
 	n.deferClose(garbage.Close)
 	n.collector.Store(garbage)
 
@@ -225,6 +225,7 @@ func (n *Node) startComponents(env environment.Environment, fence *membership.Fe
 		Gateway: commitGateway, Client: controllerClient, Registry: tokens, Aggregator: aggregator, NodeID: env.NodeID, View: routingEnv.View,
 		Service:      historyservice.New(commitGateway, shards, routingEnv.View),
 		ActionLog:    actionlog.New(commitGateway, shards, routingEnv, actionlog.NewSpool(env.FS, env.Disk, n.getPath(actionDirectory), env.Logger)),
+		Erasures:     garbage,
 		UsageService: usageservice.New(commitGateway, shards),
 		Searcher:     query.NewCoordinator(routingEnv, shards, blobs, extractor, commitGateway.ChooseSnapshot), IndexAdmin: builder.NewAdmin(env),
 	})

@@ -155,15 +155,23 @@ func (n *Node) removeOptionalHistories() error {
 	return err
 }
 
+// erasureFileName is the file of collector.Config.ErasurePath.
+const erasureFileName = "erased-purges"
+
 // minRetirementBytes exceeds a segment of the Raft log, which must not wait for space.
 const minRetirementBytes = 64 << 20
 
 // erasePurgedCopies is collector.Config.EraseCopies. The entries of the Raft log have the names of keys.
-func (n *Node) erasePurgedCopies() error {
-	if running := n.voter.Load(); running != nil && n.disk.AdmitPuts(minRetirementBytes) {
-		running.log.RetireFiles()
+func (n *Node) erasePurgedCopies() (isErased func() bool, err error) {
+	running, err := n.voter.Load(), n.removeOptionalHistories()
+	if running == nil {
+		return func() bool { return true }, err
 	}
-	return n.removeOptionalHistories()
+	if !n.disk.AdmitPuts(minRetirementBytes) {
+		return nil, errors.Join(err, errors.New("the disk has no room for a new segment of the Raft log"))
+	}
+	areRemoved := running.log.RetireFiles()
+	return func() bool { return n.voter.Load() != running || areRemoved() }, err
 }
 
 // listDroppedHistories returns the sorted results of preserveHistory that still exist.

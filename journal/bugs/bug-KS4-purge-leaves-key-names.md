@@ -11,7 +11,7 @@ for a full segment. A nearly full disk skips this, since the log must not wait f
 
 | Place | Why |
 |---|---|
-| Page bounds | A bound may be the start of a deleted key. The run above showed none, and no fix was tried |
+| Bounds of stripes and index partitions | They are in the cluster map. Page bounds are [recomputed](../verified-erasure.md) since 0.7.0 |
 | Quarantined files, `dropped-history-*` | They may be the only copy of other keys, and a damaged file cannot be rewritten without a part of it. A quarantined shard store is removed once it is replaced |
 | Backups | The cluster has no access to them |
 | Keys that an object was moved or copied to or from | They may belong to another tenant, whose retention a purge of this prefix must not override |

@@ -50,8 +50,8 @@ type batchStore struct {
 	buckets map[bucketKey]*batchBucket
 	// damaged has the batches whose last read failed. They are in neither entries nor buckets.
 	damaged map[object.BatchRef]batchEntry
-	// newestSnapshots and oldestSnapshots have the maximum and the minimum for each segment with a batch.
-	newestSnapshots, oldestSnapshots map[uint64]uint64
+	// newestSnapshots has the maximum for each segment with a batch.
+	newestSnapshots map[uint64]uint64
 	// deferred is the write that still accepts batches, or nil.
 	deferred *deferredWrite
 }
@@ -59,7 +59,7 @@ type batchStore struct {
 func openBatchStore(env environment.Environment, directory string, onDamage func(uint64, itemID, error), onSegmentDamage func(uint64, error)) (*batchStore, error) {
 	s := &batchStore{
 		env: env, onDamage: onDamage, openTime: time.Now(), damaged: map[object.BatchRef]batchEntry{},
-		entries: map[object.BatchRef]batchEntry{}, buckets: map[bucketKey]*batchBucket{}, newestSnapshots: map[uint64]uint64{}, oldestSnapshots: map[uint64]uint64{},
+		entries: map[object.BatchRef]batchEntry{}, buckets: map[bucketKey]*batchBucket{}, newestSnapshots: map[uint64]uint64{},
 	}
 	// With one size, the members of a group would rotate at the same batch.
 	segmentBytes := batchSegmentBytes - topology.GetNodePhase(env.NodeID, batchSegmentBytes/16)
@@ -109,9 +109,6 @@ func (s *batchStore) addEntry(groupID uint64, id itemID, position wal.Position, 
 	s.entries[ref] = batchEntry{position, id.epoch, getDecompressedBytes(batch)}
 	delete(s.damaged, ref)
 	s.newestSnapshots[position.Segment] = max(s.newestSnapshots[position.Segment], id.epoch)
-	if oldest, exists := s.oldestSnapshots[position.Segment]; !exists || id.epoch < oldest {
-		s.oldestSnapshots[position.Segment] = id.epoch
-	}
 }
 
 func (s *batchStore) storeItems(groupID uint64, items []*blobpb.Item) error {
@@ -276,7 +273,6 @@ func (s *batchStore) reclaimBelow(floor uint64) error {
 		isGarbage := segment.Number < indexedBelow && (!hasBatches || newestSnapshot < floor) && !slices.Contains(unindexed, segment.Number)
 		if isGarbage {
 			delete(s.newestSnapshots, segment.Number)
-			delete(s.oldestSnapshots, segment.Number)
 		}
 		s.mutex.Unlock()
 		if isGarbage {

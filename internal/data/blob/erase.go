@@ -14,20 +14,47 @@ import (
 const anyGarbagePercent = 100
 
 // EraseGarbage removes the bytes of all swept chunks. Those of the batches so far follow when the bundle floor passes them.
-func (h *Holder) EraseGarbage(ctx context.Context) error {
-	ctx, cancel := h.limitToLifetime(ctx)
-	defer cancel()
-	err := h.batches.log.RetireFiles()
-	if err != nil {
+// isErased reports whether they have.
+func (h *Holder) EraseGarbage(ctx context.Context) (isErased func() bool, err error) {
+	if err = h.batches.log.RetireFiles(); err != nil {
 		err = reportLogFailure(h.env, h.batches.log, err)
 	}
-	err = errors.Join(err, h.batches.relocateUncommittedBatches(ctx))
-	err = errors.Join(err, h.batches.reclaimBelow(h.batches.getFloor()))
-	return errors.Join(err, h.useChunks(func(chunks *chunkStore) error { return chunks.compactPacks(ctx, anyGarbagePercent) }))
+	areRemoved := h.batches.log.TrackRetiredFiles()
+	reclaimBatches := func() error {
+		return errors.Join(h.batches.relocateUncommittedBatches(ctx), h.batches.reclaimBelow(h.batches.getFloor()))
+	}
+	err = errors.Join(err, reclaimBatches(), h.erasePacks(ctx))
+	return func() bool { return areRemoved() || reclaimBatches() == nil && areRemoved() }, err
+}
+
+// erasePacks fails if a pack that has garbage now remains, unless that may have chunks which the index lacks.
+func (h *Holder) erasePacks(ctx context.Context) error {
+	ctx, cancel := h.limitToLifetime(ctx)
+	defer cancel()
+	return h.useChunks(func(chunks *chunkStore) error {
+		usages, err := chunks.measurePacks(ctx, chunks.packs.ListSegments())
+		if err != nil {
+			return err
+		}
+		hasGarbage := map[uint64]bool{}
+		for _, usage := range usages {
+			hasGarbage[usage.Number] = !usage.isUnindexed && usage.isSparse(anyGarbagePercent)
+		}
+		chunks.mayHaveGarbage.Store(true)
+		if err := chunks.compactPacks(ctx, anyGarbagePercent); err != nil {
+			return err
+		}
+		for _, pack := range chunks.packs.ListSegments() {
+			if hasGarbage[pack.Number] {
+				return fmt.Errorf("pack %d still has garbage, since it is in use or damaged, or the disk is nearly full", pack.Number)
+			}
+		}
+		return nil
+	})
 }
 
 // relocateUncommittedBatches lets reclaimBelow remove the old batches of an idle cluster. Its bundle floor never passes a batch whose
-// snapshot is the newest version. That batch may still commit, so it is copied from each closed segment that has older ones too.
+// snapshot is the newest version. That batch may still commit, so it is copied from each closed segment, whose file may have older bytes too.
 func (s *batchStore) relocateUncommittedBatches(ctx context.Context) error {
 	marks := s.env.View.GetState().Watermarks
 	floor := marks.BundleFloor
@@ -38,9 +65,9 @@ func (s *batchStore) relocateUncommittedBatches(ctx context.Context) error {
 	indexedBelow := s.tracker.observeSegment(segments[len(segments)-1].Number)
 	for _, segment := range segments {
 		s.mutex.Lock()
-		isMixed := s.oldestSnapshots[segment.Number] < floor && s.newestSnapshots[segment.Number] >= floor
+		isNeeded := s.newestSnapshots[segment.Number] >= max(floor, 1)
 		s.mutex.Unlock()
-		if !isMixed || segment.Number >= indexedBelow || slices.Contains(s.unindexed.listRetainedSegments(), segment.Number) {
+		if !isNeeded || segment.Number >= indexedBelow || slices.Contains(s.unindexed.listRetainedSegments(), segment.Number) {
 			continue
 		}
 		if err := s.relocateSegmentBatches(ctx, segment.Number, floor); err != nil {

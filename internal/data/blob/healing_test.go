@@ -277,7 +277,8 @@ func TestErasureRelocatesTheBatchesAtTheFloorOfAnIdleCluster(t *testing.T) {
 		f.logIndex++
 		f.SetWatermarks(&topologypb.Watermarks{LogIndex: f.logIndex, Version: 5, BundleFloor: 5})
 		synctest.Wait()
-		requireNoError(t, f.holders[1].EraseGarbage(t.Context()))
+		_, err := f.holders[1].EraseGarbage(t.Context())
+		requireNoError(t, err)
 		if paths := f.listFiles(1, "batches", ".wal"); slices.Contains(paths, original) {
 			t.Errorf("segments are %v, expected the removal of %s", paths, original)
 		}

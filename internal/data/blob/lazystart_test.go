@@ -223,7 +223,7 @@ func TestErasureAndCompactionWaitForTheVerification(t *testing.T) {
 		f.stopNode(1)
 		packs := f.listFiles(1, "chunks/packs", ".wal")
 		resume := f.startUnverified(1, f.getFS(1))
-		if err := f.holders[1].EraseGarbage(t.Context()); !errcode.Has(err, errcode.Unavailable) {
+		if _, err := f.holders[1].EraseGarbage(t.Context()); !errcode.Has(err, errcode.Unavailable) {
 			t.Errorf("the erasure on an unverified holder returned error %v, expected Unavailable", err)
 		}
 		f.holders[1].compactionRequested.Send()
@@ -233,7 +233,8 @@ func TestErasureAndCompactionWaitForTheVerification(t *testing.T) {
 		}
 		resume()
 		f.waitUntilComplete(1)
-		requireNoError(t, f.holders[1].EraseGarbage(t.Context()))
+		_, err := f.holders[1].EraseGarbage(t.Context())
+		requireNoError(t, err)
 		if f.hasBytesInPacks(1, purged.data) {
 			t.Error("a pack has the purged chunk after the erasure")
 		}

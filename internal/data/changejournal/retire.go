@@ -17,3 +17,6 @@ func (j *Journal) RetireFiles() error {
 	_, err := j.Sync()
 	return err
 }
+
+// TrackRetiredFiles is that method of wal.Log.
+func (j *Journal) TrackRetiredFiles() (areRemoved func() bool) { return j.log.TrackRetiredFiles() }

@@ -42,8 +42,14 @@ type Config struct {
 	Sequencer *sequencer.Client
 	// IsLeader reports whether this node leads. A cycle sweeps only if that has held throughout its scan.
 	IsLeader func() bool
-	// EraseCopies removes the node's other files that may have purged bytes. It may be nil.
-	EraseCopies func() error
+	// EraseCopies begins to remove the node's other files that may have purged bytes. isErased reports the end.
+	EraseCopies func() (isErased func() bool, err error)
+	// AreIndexesErased is builder.Host.IsErased.
+	AreIndexesErased func(purgeTimeMs uint64) bool
+	// ErasurePath is the file with the last purge that the node has erased.
+	ErasurePath string
+	// IsFirstStart means that the node has started on an empty disk.
+	IsFirstStart bool
 	// DropIndexes deletes the indexes of the cluster, which then rebuild.
 	DropIndexes func(context.Context) error
 }
@@ -91,7 +97,11 @@ func Start(config Config) *Collector {
 	fetchMethod.Handle(config.Server, c.marks.handleFetch)
 	releaseMethod.HandleInOrder(config.Server, func(request *collectorpb.ReleaseRequest) { c.marks.releaseCycle(request.CycleId) })
 	c.tasks.Start(c.checkReplacements)
-	c.tasks.Start(func(ctx context.Context) { runErasures(ctx, config) })
+	eraser := newEraser(config)
+	pollErasureMethod.Handle(config.Server, eraser.handlePoll)
+	getErasureMethod.Handle(config.Server, c.handleGetErasure)
+	c.tasks.Start(eraser.runPasses)
+	c.tasks.StartPeriodic(erasurePollInterval, c.pollErasures)
 	c.tasks.StartPeriodic(pollInterval, func(ctx context.Context) {
 		c.marks.releaseExpired()
 		c.requestSweepProof(ctx)
@@ -120,7 +130,7 @@ func (c *Collector) DescribeStatus() (problems, notices []string) {
 	if c.schedule.difference != "" {
 		problems = []string{c.schedule.difference}
 	}
-	return problems, c.schedule.listNotices()
+	return problems, append(c.schedule.listNotices(), c.schedule.erasures.listNotices(c.config.View.GetState())...)
 }
 
 func (c *Collector) handleHint(_ context.Context, request *collectorpb.HintRequest) (*collectorpb.Empty, error) {
@@ -143,8 +153,10 @@ func (c *Collector) runCycleIfDue(ctx context.Context) {
 		c.schedule = newSchedule(state, now)
 	}
 	isDue := isLeader && c.schedule.isDue(state, now)
+	var selected *barrier
 	if isDue {
 		c.schedule.beginCycle(state)
+		selected = c.schedule.erasures.selectBarrier(state)
 	}
 	c.mutex.Unlock()
 	if !isDue {
@@ -153,6 +165,7 @@ func (c *Collector) runCycleIfDue(ctx context.Context) {
 	result := c.runCycle(ctx, state, c.schedule.cycleTimeout)
 	c.mutex.Lock()
 	c.schedule.endCycle(state, result, time.Now())
+	c.schedule.erasures.endCycle(selected, result, c.config.View.GetState())
 	c.mutex.Unlock()
 	if result.err == nil {
 		c.cycleCount.Inc()

@@ -3,8 +3,8 @@
 // The leader runs one cycle at a time (cycle.go), when hints from the gateways say that there may be
 // garbage (hints.go, schedule.go). Every reachable replica of each shard marks the chunks that it references
 // (marks.go). Then each blob group's marks are gathered on one node, which sweeps the group's holders
-// (sweep.go). The leader handles no chunk id, and nothing here is stored. After a purge, each node also
-// rewrites its files that have garbage (erasure.go). The scans also show replicas whose keys differ (compare.go).
+// (sweep.go). The leader handles no chunk id, and stores nothing. After a purge, each node also rewrites its files that have
+// garbage (erasure.go), finally once the leader has found that purge released everywhere (barrier.go). The scans also show replicas whose keys differ (compare.go).
 //
 // Invariants:
 //   - A cycle takes its version S and the expired lease epochs from one log position. After that position, a

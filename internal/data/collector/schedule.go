@@ -67,6 +67,7 @@ type schedule struct {
 	lastResult  cycleResult
 	// difference is that of the last successful cycle. Cycles repeat while it is not empty.
 	difference string
+	erasures   erasureTracker
 }
 
 // newSchedule assumes every hint that an earlier leader may have had.
@@ -104,7 +105,7 @@ func (s *schedule) isDue(state *topology.State, now time.Time) bool {
 			return pin.Version <= previous.Version && topology.DecodeRange(pin.Range).Covers(keyRange)
 		})
 	}
-	return !now.Before(s.latest) || s.readFloors.isReached(marks.ReadFloor) || s.leaseFloors.isReached(sweepFloor) ||
+	return !now.Before(s.latest) || s.erasures.selectBarrier(state) != nil || s.readFloors.isReached(marks.ReadFloor) || s.leaseFloors.isReached(sweepFloor) ||
 		!topology.EpochSet(marks.HeldEpochs).ContainsSet(s.heldEpochs) ||
 		slices.ContainsFunc(s.pins, isReleased) || slices.ContainsFunc(s.missedHolders, func(id topology.NodeID) bool { return !state.IsDown(id) })
 }

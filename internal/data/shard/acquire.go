@@ -265,7 +265,7 @@ func (c *reconciler) holdImportedKeys(ctx context.Context, t *transfer, end stri
 			next.held, next.importSources = next.held.Union(imported), next.importSources.Set(imported[0], t.source)
 		})
 		if c.retentions.HasRules() {
-			c.sweeper.importedRanges = c.sweeper.importedRanges.Union(imported)
+			c.sweeper.importedRanges, c.sweeper.complete = c.sweeper.importedRanges.Union(imported), nil
 		}
 		return nil
 	})

@@ -3,7 +3,6 @@ package shard
 import (
 	"cmp"
 	"context"
-	"errors"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -37,6 +36,8 @@ type rowSweeper struct {
 	// cutoff is that of the last sweep, or nil.
 	cutoff        atomic.Pointer[erasureCutoff]
 	hasErasedRows atomic.Bool
+	// complete is nil, or the start of the last sweep that has left no due row. An import resets it. It needs writeLock.
+	complete *erasureCutoff
 }
 
 // erasureCutoff states that no commit above version copies a row that was unreadable before timeMs.
@@ -96,8 +97,9 @@ func (s *rowSweeper) runSweep(ctx context.Context) error {
 		return err
 	}
 	r.retentions.ObserveWatermarks(start)
+	begun := &erasureCutoff{timeMs: start.CommitTimeMs, version: r.progress.getApplied()}
 	if s.unswept = s.unswept.Union(r.retentions.BeginSweep(start.CommitTimeMs)); len(s.unswept) == 0 && !r.retentions.HasRules() {
-		return nil
+		return s.recordCompletion(ctx, begun)
 	}
 	decided := s.waitForWatermarks(ctx, func(marks *topologypb.Watermarks) bool {
 		return marks.ConflictFloor >= start.Version && marks.LogTimeMs >= start.LogTimeMs+uint64(erasureDelay.Milliseconds())
@@ -121,7 +123,17 @@ func (s *rowSweeper) runSweep(ctx context.Context) error {
 	}
 	s.unswept = s.unswept.Subtract(swept)
 	r.retentions.FinishSweep(start.CommitTimeMs, s.unswept.Union(listPinnedRanges(r.env.View.GetState().Watermarks, start.Version)))
-	return nil
+	return s.recordCompletion(ctx, begun)
+}
+
+// recordCompletion sets complete to begun, unless some rows remain to be swept.
+func (s *rowSweeper) recordCompletion(ctx context.Context, begun *erasureCutoff) error {
+	return s.replica.writeLock.run(ctx, func() error {
+		if len(s.unswept) == 0 && len(s.importedRanges) == 0 {
+			s.complete = begun
+		}
+		return nil
+	})
 }
 
 // listPinnedRanges returns the ranges of the pins below version. The replica may acquire them before the pins end.
@@ -200,15 +212,3 @@ func (s *rowSweeper) changeRows(ctx context.Context, start *topologypb.Watermark
 
 // TakeErasureHint reports whether the replica has erased history since the last call.
 func (r *Replica) TakeErasureHint() bool { return r.sweeper.hasErasedRows.Swap(false) }
-
-// EraseGarbage makes the bytes that are garbage now leave the files of the store, over the next checkpoints, and those
-// of the journal. It returns about the size of the data that this rewrites.
-func (r *Replica) EraseGarbage(ctx context.Context) (liveBytes int64, err error) {
-	err = r.checkpointLock.run(ctx, func() (err error) {
-		if rows, hasRows := r.store.(store.RowStore); hasRows {
-			liveBytes, err = rows.RetireFiles()
-		}
-		return err
-	})
-	return liveBytes, errors.Join(err, r.journalLock.run(ctx, r.journal.RetireFiles))
-}

@@ -81,6 +81,7 @@ var callLimits = map[string]callLimit{
 	api.ResolveOutcome.GetName():    smallCall,
 	api.GetRestoreFence.GetName():   smallCall,
 	api.ListRepeatedTimes.GetName(): smallCall,
+	api.GetErasureStatus.GetName():  smallCall,
 	api.GetClusterStatus.GetName():  smallCall,
 	api.GetIndexStatus.GetName():    smallCall,
 	api.GetStatistics.GetName():     smallCall,

@@ -50,6 +50,7 @@ var policies = map[string]policy{
 	api.ResolveTime.GetName():       policyUnfenced | policyUnaudited,
 	api.ListRetentions.GetName():    policyUnfenced | policyUnaudited,
 	api.ListQuotas.GetName():        policyUnfenced | policyUnaudited,
+	api.GetErasureStatus.GetName():  policyUnfenced | policyUnaudited,
 	api.GetClusterStatus.GetName():  policyUnfenced | policyUnaudited,
 	api.GetIndexStatus.GetName():    policyUnfenced | policyUnaudited,
 	api.GetStatistics.GetName():     policyUnfenced | policyUnaudited,

@@ -23,6 +23,7 @@ func (s *Server) routeHistoryMethods() {
 	routeMethod(s, api.ListWrites, (*Backend).ListWrites)
 	routeMethod(s, api.ListAdminActions, (*Backend).ListAdminActions)
 	routeMethod(s, api.PurgeHistory, (*Backend).PurgeHistory)
+	routeMethod(s, api.GetErasureStatus, (*Backend).getErasureStatus)
 	routeMethod(s, api.ExportHistory, (*Backend).ExportHistory)
 	routeMethod(s, api.ImportHistory, (*Backend).importHistory)
 }
@@ -33,6 +34,10 @@ func (b *Backend) listRetentions(ctx context.Context, request *quirev1.ListReten
 		return nil, err
 	}
 	return b.ListRetentions(ctx, request)
+}
+
+func (b *Backend) getErasureStatus(ctx context.Context, request *quirev1.GetErasureStatusRequest) (*quirev1.GetErasureStatusResponse, error) {
+	return b.Erasures.GetErasureStatus(ctx, request)
 }
 
 func (b *Backend) resolveTime(ctx context.Context, request *quirev1.ResolveTimeRequest) (*quirev1.ResolveTimeResponse, error) {

@@ -67,6 +67,8 @@ var rules = map[string]rule{
 	api.ListWrites.GetName():   {rights: auth.RightRead, confineRequest: adaptCheck(scope.confineWrites)},
 	api.SetRetention.GetName(): {rights: auth.RightAdmin},
 	api.PurgeHistory.GetName(): {rights: auth.RightAdmin},
+
+	api.GetErasureStatus.GetName(): {rights: auth.RightStatus},
 	// Backend.listRetentions checks the rights.
 	api.ListRetentions.GetName(): {confineRequest: adaptCheck(scope.confineRetentions)},
 

@@ -44,8 +44,9 @@ type Backend struct {
 	*usageservice.UsageService
 	Searcher
 	IndexAdmin
-	NodeID topology.NodeID
-	View   *topology.View
+	Erasures ErasureReporter
+	NodeID   topology.NodeID
+	View     *topology.View
 
 	auditedErasures auditedErasures
 	recordedFences  atomic.Pointer[recordedFences]
@@ -54,6 +55,11 @@ type Backend struct {
 // Searcher answers queries from the indexes.
 type Searcher interface {
 	Search(context.Context, *quirev1.SearchRequest) (*quirev1.SearchResponse, error)
+}
+
+// ErasureReporter knows which purges every node has erased.
+type ErasureReporter interface {
+	GetErasureStatus(context.Context, *quirev1.GetErasureStatusRequest) (*quirev1.GetErasureStatusResponse, error)
 }
 
 // IndexAdmin inspects and replaces the indexes.

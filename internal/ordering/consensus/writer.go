@@ -145,7 +145,7 @@ func (n *Node) runWriter(ctx context.Context) {
 }
 
 // RetireFiles makes the present entries leave the disk once they are compacted. Without it, their segment stays until it is full, and is then reused.
-func (n *Node) RetireFiles() { n.files.RetireFiles() }
+func (n *Node) RetireFiles() (areRemoved func() bool) { return n.files.RetireFiles() }
 
 // compactLog drops the entries that the state machine's checkpoint covers.
 func (n *Node) compactLog(context.Context) {

@@ -20,5 +20,6 @@ var (
 	ListWrites     = transport.NewMethod[quirev1.ListWritesRequest, quirev1.ListWritesResponse](historyService+"ListWrites", transport.LaneBulk)
 	PurgeHistory   = transport.NewMethod[quirev1.PurgeHistoryRequest, quirev1.PurgeHistoryResponse](historyService+"PurgeHistory", transport.LaneCommit)
 
+	GetErasureStatus = transport.NewMethod[quirev1.GetErasureStatusRequest, quirev1.GetErasureStatusResponse](historyService+"GetErasureStatus", transport.LaneBulk)
 	ListAdminActions = transport.NewMethod[quirev1.ListAdminActionsRequest, quirev1.ListAdminActionsResponse](historyService+"ListAdminActions", transport.LaneBulk)
 )

@@ -94,6 +94,21 @@ var defects = []defect{
 		"data/shard", "TestReplicaWithLackingRangesSuppliesNoJournal", `the lacking replica answered`,
 	},
 	{
+		"move_a_page_bound_past_needed_history",
+		"data/shard/store/pagestore/bounds.go", "isNeeded || err != nil {", "isNeeded && err != nil {",
+		"data/shard/store/pagestore", "TestRecomputedBoundsChangeNoRead", `differ|Get at version`,
+	},
+	{
+		"confirm_an_erasure_without_its_checks",
+		"data/collector/erasure.go", "final.checks, final.hasRewritten = checks, true", "final.checks, final.hasRewritten = checks[:0], true",
+		"testing/retentiontest", "TestNodeErasesAPurgeAfterALongAbsence", `is still in`,
+	},
+	{
+		"pass_a_barrier_without_a_release",
+		"data/collector/barrier.go", "len(incarnations) < len(responses) {", "len(incarnations) == 0 {",
+		"data/collector", "TestBarrier", `has passed`,
+	},
+	{
 		"delete_group_without_handoff",
 		"data/blob/reconcile.go", "if err := h.handOffGroup(ctx, group, state); err != nil {", "if err := ctx.Err(); err != nil {",
 		"testing/healtest", "TestRepairFromOldImageKeepsTheOnlyCopy", `no successful read`,

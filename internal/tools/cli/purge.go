@@ -22,6 +22,7 @@ Earlier states of PREFIX, and of the directories around it as a whole, can no lo
 		Args:    expectArguments("PREFIX"),
 	}
 	isConfirmed := command.Flags().Bool("yes", false, "do not ask for confirmation")
+	shouldWait := command.Flags().Bool("wait", false, "return only once every node has erased the bytes from its files")
 	isPartialNameAllowed := command.Flags().Bool("allow-partial-name", false, "accept a PREFIX without a final /: acme then also covers acme-2/a")
 	isWholeStoreAllowed := registerWholeStoreFlag(command, "PREFIX")
 	command.PreRunE = func(_ *cobra.Command, args []string) error {
@@ -42,7 +43,16 @@ Earlier states of PREFIX, and of the directories around it as a whole, can no lo
 		if err != nil {
 			return err
 		}
-		return inv.printResult(versionJSON{version}, "Purged at version %d", version)
+		if !*shouldWait {
+			return inv.printResult(versionJSON{version}, "Purged at version %d", version)
+		}
+		printProgress := func(waitingFor string) {
+			command.PrintErrf("Purged at version %d; the erasure waits for %s\n", version, waitingFor)
+		}
+		if err := client.WaitForErasure(ctx, printProgress); err != nil {
+			return fmt.Errorf("purged at version %d, but the erasure is not confirmed: %w", version, err)
+		}
+		return inv.printResult(versionJSON{version}, "Purged at version %d, and erased on every node", version)
 	})
 	return command
 }

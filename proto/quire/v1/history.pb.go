@@ -1136,6 +1136,106 @@ func (x *PurgeHistoryResponse) GetVersion() uint64 {
 	return 0
 }
 
+type GetErasureStatusRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetErasureStatusRequest) Reset() {
+	*x = GetErasureStatusRequest{}
+	mi := &file_proto_quire_v1_history_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetErasureStatusRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetErasureStatusRequest) ProtoMessage() {}
+
+func (x *GetErasureStatusRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_quire_v1_history_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetErasureStatusRequest.ProtoReflect.Descriptor instead.
+func (*GetErasureStatusRequest) Descriptor() ([]byte, []int) {
+	return file_proto_quire_v1_history_proto_rawDescGZIP(), []int{17}
+}
+
+// To wait for the purges so far, repeat the call until erased_time_ms reaches the last_purge_time_ms of the first response.
+type GetErasureStatusResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The Unix time of the newest purge, or 0.
+	LastPurgeTimeMs uint64 `protobuf:"varint,1,opt,name=last_purge_time_ms,json=lastPurgeTimeMs,proto3" json:"last_purge_time_ms,omitempty"`
+	// Every node has erased the bytes of the purges through this time.
+	ErasedTimeMs uint64 `protobuf:"varint,2,opt,name=erased_time_ms,json=erasedTimeMs,proto3" json:"erased_time_ms,omitempty"`
+	// What the later purges wait for, in English.
+	WaitingFor    string `protobuf:"bytes,3,opt,name=waiting_for,json=waitingFor,proto3" json:"waiting_for,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetErasureStatusResponse) Reset() {
+	*x = GetErasureStatusResponse{}
+	mi := &file_proto_quire_v1_history_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetErasureStatusResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetErasureStatusResponse) ProtoMessage() {}
+
+func (x *GetErasureStatusResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_quire_v1_history_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetErasureStatusResponse.ProtoReflect.Descriptor instead.
+func (*GetErasureStatusResponse) Descriptor() ([]byte, []int) {
+	return file_proto_quire_v1_history_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *GetErasureStatusResponse) GetLastPurgeTimeMs() uint64 {
+	if x != nil {
+		return x.LastPurgeTimeMs
+	}
+	return 0
+}
+
+func (x *GetErasureStatusResponse) GetErasedTimeMs() uint64 {
+	if x != nil {
+		return x.ErasedTimeMs
+	}
+	return 0
+}
+
+func (x *GetErasureStatusResponse) GetWaitingFor() string {
+	if x != nil {
+		return x.WaitingFor
+	}
+	return ""
+}
+
 type ExportHistoryRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Required. The history through this version is exported.
@@ -1151,7 +1251,7 @@ type ExportHistoryRequest struct {
 
 func (x *ExportHistoryRequest) Reset() {
 	*x = ExportHistoryRequest{}
-	mi := &file_proto_quire_v1_history_proto_msgTypes[17]
+	mi := &file_proto_quire_v1_history_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1163,7 +1263,7 @@ func (x *ExportHistoryRequest) String() string {
 func (*ExportHistoryRequest) ProtoMessage() {}
 
 func (x *ExportHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_history_proto_msgTypes[17]
+	mi := &file_proto_quire_v1_history_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1176,7 +1276,7 @@ func (x *ExportHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportHistoryRequest.ProtoReflect.Descriptor instead.
 func (*ExportHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_history_proto_rawDescGZIP(), []int{17}
+	return file_proto_quire_v1_history_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ExportHistoryRequest) GetVersion() uint64 {
@@ -1220,7 +1320,7 @@ type ExportHistoryResponse struct {
 
 func (x *ExportHistoryResponse) Reset() {
 	*x = ExportHistoryResponse{}
-	mi := &file_proto_quire_v1_history_proto_msgTypes[18]
+	mi := &file_proto_quire_v1_history_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1232,7 +1332,7 @@ func (x *ExportHistoryResponse) String() string {
 func (*ExportHistoryResponse) ProtoMessage() {}
 
 func (x *ExportHistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_history_proto_msgTypes[18]
+	mi := &file_proto_quire_v1_history_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1245,7 +1345,7 @@ func (x *ExportHistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportHistoryResponse.ProtoReflect.Descriptor instead.
 func (*ExportHistoryResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_history_proto_rawDescGZIP(), []int{18}
+	return file_proto_quire_v1_history_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ExportHistoryResponse) GetPage() []byte {
@@ -1280,7 +1380,7 @@ type ImportHistoryRequest struct {
 
 func (x *ImportHistoryRequest) Reset() {
 	*x = ImportHistoryRequest{}
-	mi := &file_proto_quire_v1_history_proto_msgTypes[19]
+	mi := &file_proto_quire_v1_history_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1292,7 +1392,7 @@ func (x *ImportHistoryRequest) String() string {
 func (*ImportHistoryRequest) ProtoMessage() {}
 
 func (x *ImportHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_history_proto_msgTypes[19]
+	mi := &file_proto_quire_v1_history_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1305,7 +1405,7 @@ func (x *ImportHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportHistoryRequest.ProtoReflect.Descriptor instead.
 func (*ImportHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_history_proto_rawDescGZIP(), []int{19}
+	return file_proto_quire_v1_history_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ImportHistoryRequest) GetPage() []byte {
@@ -1330,7 +1430,7 @@ type ImportHistoryResponse struct {
 
 func (x *ImportHistoryResponse) Reset() {
 	*x = ImportHistoryResponse{}
-	mi := &file_proto_quire_v1_history_proto_msgTypes[20]
+	mi := &file_proto_quire_v1_history_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1342,7 +1442,7 @@ func (x *ImportHistoryResponse) String() string {
 func (*ImportHistoryResponse) ProtoMessage() {}
 
 func (x *ImportHistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_history_proto_msgTypes[20]
+	mi := &file_proto_quire_v1_history_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1355,7 +1455,7 @@ func (x *ImportHistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportHistoryResponse.ProtoReflect.Descriptor instead.
 func (*ImportHistoryResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_history_proto_rawDescGZIP(), []int{20}
+	return file_proto_quire_v1_history_proto_rawDescGZIP(), []int{22}
 }
 
 type ListWritesRequest struct {
@@ -1379,7 +1479,7 @@ type ListWritesRequest struct {
 
 func (x *ListWritesRequest) Reset() {
 	*x = ListWritesRequest{}
-	mi := &file_proto_quire_v1_history_proto_msgTypes[21]
+	mi := &file_proto_quire_v1_history_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1391,7 +1491,7 @@ func (x *ListWritesRequest) String() string {
 func (*ListWritesRequest) ProtoMessage() {}
 
 func (x *ListWritesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_history_proto_msgTypes[21]
+	mi := &file_proto_quire_v1_history_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1404,7 +1504,7 @@ func (x *ListWritesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListWritesRequest.ProtoReflect.Descriptor instead.
 func (*ListWritesRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_history_proto_rawDescGZIP(), []int{21}
+	return file_proto_quire_v1_history_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ListWritesRequest) GetPrefix() string {
@@ -1474,7 +1574,7 @@ type AuditedWrite struct {
 
 func (x *AuditedWrite) Reset() {
 	*x = AuditedWrite{}
-	mi := &file_proto_quire_v1_history_proto_msgTypes[22]
+	mi := &file_proto_quire_v1_history_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1486,7 +1586,7 @@ func (x *AuditedWrite) String() string {
 func (*AuditedWrite) ProtoMessage() {}
 
 func (x *AuditedWrite) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_history_proto_msgTypes[22]
+	mi := &file_proto_quire_v1_history_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1499,7 +1599,7 @@ func (x *AuditedWrite) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AuditedWrite.ProtoReflect.Descriptor instead.
 func (*AuditedWrite) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_history_proto_rawDescGZIP(), []int{22}
+	return file_proto_quire_v1_history_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *AuditedWrite) GetKey() string {
@@ -1558,7 +1658,7 @@ type ListWritesResponse struct {
 
 func (x *ListWritesResponse) Reset() {
 	*x = ListWritesResponse{}
-	mi := &file_proto_quire_v1_history_proto_msgTypes[23]
+	mi := &file_proto_quire_v1_history_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1570,7 +1670,7 @@ func (x *ListWritesResponse) String() string {
 func (*ListWritesResponse) ProtoMessage() {}
 
 func (x *ListWritesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_history_proto_msgTypes[23]
+	mi := &file_proto_quire_v1_history_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1583,7 +1683,7 @@ func (x *ListWritesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListWritesResponse.ProtoReflect.Descriptor instead.
 func (*ListWritesResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_history_proto_rawDescGZIP(), []int{23}
+	return file_proto_quire_v1_history_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListWritesResponse) GetThrough() uint64 {
@@ -1629,7 +1729,7 @@ type ListAdminActionsRequest struct {
 
 func (x *ListAdminActionsRequest) Reset() {
 	*x = ListAdminActionsRequest{}
-	mi := &file_proto_quire_v1_history_proto_msgTypes[24]
+	mi := &file_proto_quire_v1_history_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1641,7 +1741,7 @@ func (x *ListAdminActionsRequest) String() string {
 func (*ListAdminActionsRequest) ProtoMessage() {}
 
 func (x *ListAdminActionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_history_proto_msgTypes[24]
+	mi := &file_proto_quire_v1_history_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1654,7 +1754,7 @@ func (x *ListAdminActionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAdminActionsRequest.ProtoReflect.Descriptor instead.
 func (*ListAdminActionsRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_history_proto_rawDescGZIP(), []int{24}
+	return file_proto_quire_v1_history_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListAdminActionsRequest) GetFromTimeMs() uint64 {
@@ -1701,7 +1801,7 @@ type AdminAction struct {
 
 func (x *AdminAction) Reset() {
 	*x = AdminAction{}
-	mi := &file_proto_quire_v1_history_proto_msgTypes[25]
+	mi := &file_proto_quire_v1_history_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1713,7 +1813,7 @@ func (x *AdminAction) String() string {
 func (*AdminAction) ProtoMessage() {}
 
 func (x *AdminAction) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_history_proto_msgTypes[25]
+	mi := &file_proto_quire_v1_history_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1726,7 +1826,7 @@ func (x *AdminAction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AdminAction.ProtoReflect.Descriptor instead.
 func (*AdminAction) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_history_proto_rawDescGZIP(), []int{25}
+	return file_proto_quire_v1_history_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *AdminAction) GetTimeMs() uint64 {
@@ -1775,7 +1875,7 @@ type ListAdminActionsResponse struct {
 
 func (x *ListAdminActionsResponse) Reset() {
 	*x = ListAdminActionsResponse{}
-	mi := &file_proto_quire_v1_history_proto_msgTypes[26]
+	mi := &file_proto_quire_v1_history_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1787,7 +1887,7 @@ func (x *ListAdminActionsResponse) String() string {
 func (*ListAdminActionsResponse) ProtoMessage() {}
 
 func (x *ListAdminActionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_history_proto_msgTypes[26]
+	mi := &file_proto_quire_v1_history_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1800,7 +1900,7 @@ func (x *ListAdminActionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAdminActionsResponse.ProtoReflect.Descriptor instead.
 func (*ListAdminActionsResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_history_proto_rawDescGZIP(), []int{26}
+	return file_proto_quire_v1_history_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListAdminActionsResponse) GetActions() []*AdminAction {
@@ -1906,7 +2006,13 @@ const file_proto_quire_v1_history_proto_rawDesc = "" +
 	"\x11allow_whole_store\x18\x04 \x01(\bR\x0fallowWholeStoreB\t\n" +
 	"\a_prefix\"0\n" +
 	"\x14PurgeHistoryResponse\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\x04R\aversion\"\x94\x01\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\"\x19\n" +
+	"\x17GetErasureStatusRequest\"\x8e\x01\n" +
+	"\x18GetErasureStatusResponse\x12+\n" +
+	"\x12last_purge_time_ms\x18\x01 \x01(\x04R\x0flastPurgeTimeMs\x12$\n" +
+	"\x0eerased_time_ms\x18\x02 \x01(\x04R\ferasedTimeMs\x12\x1f\n" +
+	"\vwaiting_for\x18\x03 \x01(\tR\n" +
+	"waitingFor\"\x94\x01\n" +
 	"\x14ExportHistoryRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12#\n" +
@@ -1960,7 +2066,7 @@ const file_proto_quire_v1_history_proto_rawDesc = "" +
 	"\x18ListAdminActionsResponse\x12/\n" +
 	"\aactions\x18\x01 \x03(\v2\x15.quire.v1.AdminActionR\aactions\x12\x1d\n" +
 	"\n" +
-	"next_start\x18\x02 \x01(\fR\tnextStart2\x81\a\n" +
+	"next_start\x18\x02 \x01(\fR\tnextStart2\xdc\a\n" +
 	"\x0eHistoryService\x12M\n" +
 	"\fSetRetention\x12\x1d.quire.v1.SetRetentionRequest\x1a\x1e.quire.v1.SetRetentionResponse\x12S\n" +
 	"\x0eListRetentions\x12\x1f.quire.v1.ListRetentionsRequest\x1a .quire.v1.ListRetentionsResponse\x12J\n" +
@@ -1971,7 +2077,8 @@ const file_proto_quire_v1_history_proto_rawDesc = "" +
 	"\n" +
 	"ListWrites\x12\x1b.quire.v1.ListWritesRequest\x1a\x1c.quire.v1.ListWritesResponse\x12Y\n" +
 	"\x10ListAdminActions\x12!.quire.v1.ListAdminActionsRequest\x1a\".quire.v1.ListAdminActionsResponse\x12M\n" +
-	"\fPurgeHistory\x12\x1d.quire.v1.PurgeHistoryRequest\x1a\x1e.quire.v1.PurgeHistoryResponse\x12P\n" +
+	"\fPurgeHistory\x12\x1d.quire.v1.PurgeHistoryRequest\x1a\x1e.quire.v1.PurgeHistoryResponse\x12Y\n" +
+	"\x10GetErasureStatus\x12!.quire.v1.GetErasureStatusRequest\x1a\".quire.v1.GetErasureStatusResponse\x12P\n" +
 	"\rExportHistory\x12\x1e.quire.v1.ExportHistoryRequest\x1a\x1f.quire.v1.ExportHistoryResponse\x12P\n" +
 	"\rImportHistory\x12\x1e.quire.v1.ImportHistoryRequest\x1a\x1f.quire.v1.ImportHistoryResponseB7Z5github.com/palisade-docs/quire/proto/quire/v1;quirev1b\x06proto3"
 
@@ -1987,7 +2094,7 @@ func file_proto_quire_v1_history_proto_rawDescGZIP() []byte {
 	return file_proto_quire_v1_history_proto_rawDescData
 }
 
-var file_proto_quire_v1_history_proto_msgTypes = make([]protoimpl.MessageInfo, 27)
+var file_proto_quire_v1_history_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_proto_quire_v1_history_proto_goTypes = []any{
 	(*Retention)(nil),                // 0: quire.v1.Retention
 	(*SetRetentionRequest)(nil),      // 1: quire.v1.SetRetentionRequest
@@ -2006,52 +2113,56 @@ var file_proto_quire_v1_history_proto_goTypes = []any{
 	(*ListChangesResponse)(nil),      // 14: quire.v1.ListChangesResponse
 	(*PurgeHistoryRequest)(nil),      // 15: quire.v1.PurgeHistoryRequest
 	(*PurgeHistoryResponse)(nil),     // 16: quire.v1.PurgeHistoryResponse
-	(*ExportHistoryRequest)(nil),     // 17: quire.v1.ExportHistoryRequest
-	(*ExportHistoryResponse)(nil),    // 18: quire.v1.ExportHistoryResponse
-	(*ImportHistoryRequest)(nil),     // 19: quire.v1.ImportHistoryRequest
-	(*ImportHistoryResponse)(nil),    // 20: quire.v1.ImportHistoryResponse
-	(*ListWritesRequest)(nil),        // 21: quire.v1.ListWritesRequest
-	(*AuditedWrite)(nil),             // 22: quire.v1.AuditedWrite
-	(*ListWritesResponse)(nil),       // 23: quire.v1.ListWritesResponse
-	(*ListAdminActionsRequest)(nil),  // 24: quire.v1.ListAdminActionsRequest
-	(*AdminAction)(nil),              // 25: quire.v1.AdminAction
-	(*ListAdminActionsResponse)(nil), // 26: quire.v1.ListAdminActionsResponse
-	(*ObjectInfo)(nil),               // 27: quire.v1.ObjectInfo
+	(*GetErasureStatusRequest)(nil),  // 17: quire.v1.GetErasureStatusRequest
+	(*GetErasureStatusResponse)(nil), // 18: quire.v1.GetErasureStatusResponse
+	(*ExportHistoryRequest)(nil),     // 19: quire.v1.ExportHistoryRequest
+	(*ExportHistoryResponse)(nil),    // 20: quire.v1.ExportHistoryResponse
+	(*ImportHistoryRequest)(nil),     // 21: quire.v1.ImportHistoryRequest
+	(*ImportHistoryResponse)(nil),    // 22: quire.v1.ImportHistoryResponse
+	(*ListWritesRequest)(nil),        // 23: quire.v1.ListWritesRequest
+	(*AuditedWrite)(nil),             // 24: quire.v1.AuditedWrite
+	(*ListWritesResponse)(nil),       // 25: quire.v1.ListWritesResponse
+	(*ListAdminActionsRequest)(nil),  // 26: quire.v1.ListAdminActionsRequest
+	(*AdminAction)(nil),              // 27: quire.v1.AdminAction
+	(*ListAdminActionsResponse)(nil), // 28: quire.v1.ListAdminActionsResponse
+	(*ObjectInfo)(nil),               // 29: quire.v1.ObjectInfo
 }
 var file_proto_quire_v1_history_proto_depIdxs = []int32{
 	0,  // 0: quire.v1.ListRetentionsResponse.retentions:type_name -> quire.v1.Retention
-	27, // 1: quire.v1.ObjectVersion.object:type_name -> quire.v1.ObjectInfo
+	29, // 1: quire.v1.ObjectVersion.object:type_name -> quire.v1.ObjectInfo
 	9,  // 2: quire.v1.ListVersionsRequest.cursors:type_name -> quire.v1.VersionCursor
 	7,  // 3: quire.v1.ListVersionsResponse.versions:type_name -> quire.v1.ObjectVersion
 	9,  // 4: quire.v1.ListVersionsResponse.next_cursors:type_name -> quire.v1.VersionCursor
 	7,  // 5: quire.v1.ScanVersionsResponse.versions:type_name -> quire.v1.ObjectVersion
 	7,  // 6: quire.v1.ListChangesResponse.changes:type_name -> quire.v1.ObjectVersion
-	22, // 7: quire.v1.ListWritesResponse.writes:type_name -> quire.v1.AuditedWrite
-	25, // 8: quire.v1.ListAdminActionsResponse.actions:type_name -> quire.v1.AdminAction
+	24, // 7: quire.v1.ListWritesResponse.writes:type_name -> quire.v1.AuditedWrite
+	27, // 8: quire.v1.ListAdminActionsResponse.actions:type_name -> quire.v1.AdminAction
 	1,  // 9: quire.v1.HistoryService.SetRetention:input_type -> quire.v1.SetRetentionRequest
 	3,  // 10: quire.v1.HistoryService.ListRetentions:input_type -> quire.v1.ListRetentionsRequest
 	5,  // 11: quire.v1.HistoryService.ResolveTime:input_type -> quire.v1.ResolveTimeRequest
 	8,  // 12: quire.v1.HistoryService.ListVersions:input_type -> quire.v1.ListVersionsRequest
 	11, // 13: quire.v1.HistoryService.ScanVersions:input_type -> quire.v1.ScanVersionsRequest
 	13, // 14: quire.v1.HistoryService.ListChanges:input_type -> quire.v1.ListChangesRequest
-	21, // 15: quire.v1.HistoryService.ListWrites:input_type -> quire.v1.ListWritesRequest
-	24, // 16: quire.v1.HistoryService.ListAdminActions:input_type -> quire.v1.ListAdminActionsRequest
+	23, // 15: quire.v1.HistoryService.ListWrites:input_type -> quire.v1.ListWritesRequest
+	26, // 16: quire.v1.HistoryService.ListAdminActions:input_type -> quire.v1.ListAdminActionsRequest
 	15, // 17: quire.v1.HistoryService.PurgeHistory:input_type -> quire.v1.PurgeHistoryRequest
-	17, // 18: quire.v1.HistoryService.ExportHistory:input_type -> quire.v1.ExportHistoryRequest
-	19, // 19: quire.v1.HistoryService.ImportHistory:input_type -> quire.v1.ImportHistoryRequest
-	2,  // 20: quire.v1.HistoryService.SetRetention:output_type -> quire.v1.SetRetentionResponse
-	4,  // 21: quire.v1.HistoryService.ListRetentions:output_type -> quire.v1.ListRetentionsResponse
-	6,  // 22: quire.v1.HistoryService.ResolveTime:output_type -> quire.v1.ResolveTimeResponse
-	10, // 23: quire.v1.HistoryService.ListVersions:output_type -> quire.v1.ListVersionsResponse
-	12, // 24: quire.v1.HistoryService.ScanVersions:output_type -> quire.v1.ScanVersionsResponse
-	14, // 25: quire.v1.HistoryService.ListChanges:output_type -> quire.v1.ListChangesResponse
-	23, // 26: quire.v1.HistoryService.ListWrites:output_type -> quire.v1.ListWritesResponse
-	26, // 27: quire.v1.HistoryService.ListAdminActions:output_type -> quire.v1.ListAdminActionsResponse
-	16, // 28: quire.v1.HistoryService.PurgeHistory:output_type -> quire.v1.PurgeHistoryResponse
-	18, // 29: quire.v1.HistoryService.ExportHistory:output_type -> quire.v1.ExportHistoryResponse
-	20, // 30: quire.v1.HistoryService.ImportHistory:output_type -> quire.v1.ImportHistoryResponse
-	20, // [20:31] is the sub-list for method output_type
-	9,  // [9:20] is the sub-list for method input_type
+	17, // 18: quire.v1.HistoryService.GetErasureStatus:input_type -> quire.v1.GetErasureStatusRequest
+	19, // 19: quire.v1.HistoryService.ExportHistory:input_type -> quire.v1.ExportHistoryRequest
+	21, // 20: quire.v1.HistoryService.ImportHistory:input_type -> quire.v1.ImportHistoryRequest
+	2,  // 21: quire.v1.HistoryService.SetRetention:output_type -> quire.v1.SetRetentionResponse
+	4,  // 22: quire.v1.HistoryService.ListRetentions:output_type -> quire.v1.ListRetentionsResponse
+	6,  // 23: quire.v1.HistoryService.ResolveTime:output_type -> quire.v1.ResolveTimeResponse
+	10, // 24: quire.v1.HistoryService.ListVersions:output_type -> quire.v1.ListVersionsResponse
+	12, // 25: quire.v1.HistoryService.ScanVersions:output_type -> quire.v1.ScanVersionsResponse
+	14, // 26: quire.v1.HistoryService.ListChanges:output_type -> quire.v1.ListChangesResponse
+	25, // 27: quire.v1.HistoryService.ListWrites:output_type -> quire.v1.ListWritesResponse
+	28, // 28: quire.v1.HistoryService.ListAdminActions:output_type -> quire.v1.ListAdminActionsResponse
+	16, // 29: quire.v1.HistoryService.PurgeHistory:output_type -> quire.v1.PurgeHistoryResponse
+	18, // 30: quire.v1.HistoryService.GetErasureStatus:output_type -> quire.v1.GetErasureStatusResponse
+	20, // 31: quire.v1.HistoryService.ExportHistory:output_type -> quire.v1.ExportHistoryResponse
+	22, // 32: quire.v1.HistoryService.ImportHistory:output_type -> quire.v1.ImportHistoryResponse
+	21, // [21:33] is the sub-list for method output_type
+	9,  // [9:21] is the sub-list for method input_type
 	9,  // [9:9] is the sub-list for extension type_name
 	9,  // [9:9] is the sub-list for extension extendee
 	0,  // [0:9] is the sub-list for field type_name
@@ -2071,7 +2182,7 @@ func file_proto_quire_v1_history_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_quire_v1_history_proto_rawDesc), len(file_proto_quire_v1_history_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   27,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -964,6 +964,228 @@ func (*Empty) Descriptor() ([]byte, []int) {
 	return file_internal_data_collector_collectorpb_collector_proto_rawDescGZIP(), []int{15}
 }
 
+// ErasureRequest is the leader's poll of one member. All times are commit times of purges, and cover the earlier ones.
+type ErasureRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The member answers whether it has released the purges through this time, whose commits are at or below version.
+	PurgeTimeMs uint64 `protobuf:"varint,1,opt,name=purge_time_ms,json=purgeTimeMs,proto3" json:"purge_time_ms,omitempty"`
+	Version     uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	// What the purges through this time have removed is garbage on every member. It applies only to the process incarnation.
+	BarrierTimeMs uint64 `protobuf:"varint,3,opt,name=barrier_time_ms,json=barrierTimeMs,proto3" json:"barrier_time_ms,omitempty"`
+	Incarnation   uint64 `protobuf:"fixed64,4,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// With incarnation: that of the ErasureStatus. A member that is_new adopts it, since no peer has had those bytes to send.
+	ClusterErasedTimeMs uint64 `protobuf:"varint,5,opt,name=cluster_erased_time_ms,json=clusterErasedTimeMs,proto3" json:"cluster_erased_time_ms,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *ErasureRequest) Reset() {
+	*x = ErasureRequest{}
+	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ErasureRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ErasureRequest) ProtoMessage() {}
+
+func (x *ErasureRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ErasureRequest.ProtoReflect.Descriptor instead.
+func (*ErasureRequest) Descriptor() ([]byte, []int) {
+	return file_internal_data_collector_collectorpb_collector_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *ErasureRequest) GetPurgeTimeMs() uint64 {
+	if x != nil {
+		return x.PurgeTimeMs
+	}
+	return 0
+}
+
+func (x *ErasureRequest) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *ErasureRequest) GetBarrierTimeMs() uint64 {
+	if x != nil {
+		return x.BarrierTimeMs
+	}
+	return 0
+}
+
+func (x *ErasureRequest) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *ErasureRequest) GetClusterErasedTimeMs() uint64 {
+	if x != nil {
+		return x.ClusterErasedTimeMs
+	}
+	return 0
+}
+
+type ErasureResponse struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Incarnation  uint64                 `protobuf:"fixed64,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	IsReleased   bool                   `protobuf:"varint,2,opt,name=is_released,json=isReleased,proto3" json:"is_released,omitempty"`
+	ErasedTimeMs uint64                 `protobuf:"varint,3,opt,name=erased_time_ms,json=erasedTimeMs,proto3" json:"erased_time_ms,omitempty"`
+	// The member has started on an empty disk, and has no erased_time_ms yet.
+	IsNew bool `protobuf:"varint,4,opt,name=is_new,json=isNew,proto3" json:"is_new,omitempty"`
+	// What the member's erasure waits for after the barrier.
+	Obstacle string `protobuf:"bytes,5,opt,name=obstacle,proto3" json:"obstacle,omitempty"`
+	// That of the last request. A new leader assumes it for the members that are down.
+	ClusterErasedTimeMs uint64 `protobuf:"varint,6,opt,name=cluster_erased_time_ms,json=clusterErasedTimeMs,proto3" json:"cluster_erased_time_ms,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *ErasureResponse) Reset() {
+	*x = ErasureResponse{}
+	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ErasureResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ErasureResponse) ProtoMessage() {}
+
+func (x *ErasureResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ErasureResponse.ProtoReflect.Descriptor instead.
+func (*ErasureResponse) Descriptor() ([]byte, []int) {
+	return file_internal_data_collector_collectorpb_collector_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *ErasureResponse) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *ErasureResponse) GetIsReleased() bool {
+	if x != nil {
+		return x.IsReleased
+	}
+	return false
+}
+
+func (x *ErasureResponse) GetErasedTimeMs() uint64 {
+	if x != nil {
+		return x.ErasedTimeMs
+	}
+	return 0
+}
+
+func (x *ErasureResponse) GetIsNew() bool {
+	if x != nil {
+		return x.IsNew
+	}
+	return false
+}
+
+func (x *ErasureResponse) GetObstacle() string {
+	if x != nil {
+		return x.Obstacle
+	}
+	return ""
+}
+
+func (x *ErasureResponse) GetClusterErasedTimeMs() uint64 {
+	if x != nil {
+		return x.ClusterErasedTimeMs
+	}
+	return 0
+}
+
+// ErasureStatus is the leader's summary of its last poll.
+type ErasureStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The purges through this commit time have left the files of every member.
+	ErasedTimeMs uint64 `protobuf:"varint,1,opt,name=erased_time_ms,json=erasedTimeMs,proto3" json:"erased_time_ms,omitempty"`
+	// What the later ones wait for.
+	Obstacle      string `protobuf:"bytes,2,opt,name=obstacle,proto3" json:"obstacle,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ErasureStatus) Reset() {
+	*x = ErasureStatus{}
+	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ErasureStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ErasureStatus) ProtoMessage() {}
+
+func (x *ErasureStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ErasureStatus.ProtoReflect.Descriptor instead.
+func (*ErasureStatus) Descriptor() ([]byte, []int) {
+	return file_internal_data_collector_collectorpb_collector_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *ErasureStatus) GetErasedTimeMs() uint64 {
+	if x != nil {
+		return x.ErasedTimeMs
+	}
+	return 0
+}
+
+func (x *ErasureStatus) GetObstacle() string {
+	if x != nil {
+		return x.Obstacle
+	}
+	return ""
+}
+
 var File_internal_data_collector_collectorpb_collector_proto protoreflect.FileDescriptor
 
 const file_internal_data_collector_collectorpb_collector_proto_rawDesc = "" +
@@ -1037,7 +1259,24 @@ const file_internal_data_collector_collectorpb_collector_proto_rawDesc = "" +
 	"task_index\x18\x02 \x01(\rR\ttaskIndex\"+\n" +
 	"\x0eReleaseRequest\x12\x19\n" +
 	"\bcycle_id\x18\x01 \x01(\x06R\acycleId\"\a\n" +
-	"\x05EmptyBDZBgithub.com/palisade-docs/quire/internal/data/collector/collectorpbb\x06proto3"
+	"\x05Empty\"\xcd\x01\n" +
+	"\x0eErasureRequest\x12\"\n" +
+	"\rpurge_time_ms\x18\x01 \x01(\x04R\vpurgeTimeMs\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12&\n" +
+	"\x0fbarrier_time_ms\x18\x03 \x01(\x04R\rbarrierTimeMs\x12 \n" +
+	"\vincarnation\x18\x04 \x01(\x06R\vincarnation\x123\n" +
+	"\x16cluster_erased_time_ms\x18\x05 \x01(\x04R\x13clusterErasedTimeMs\"\xe2\x01\n" +
+	"\x0fErasureResponse\x12 \n" +
+	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x1f\n" +
+	"\vis_released\x18\x02 \x01(\bR\n" +
+	"isReleased\x12$\n" +
+	"\x0eerased_time_ms\x18\x03 \x01(\x04R\ferasedTimeMs\x12\x15\n" +
+	"\x06is_new\x18\x04 \x01(\bR\x05isNew\x12\x1a\n" +
+	"\bobstacle\x18\x05 \x01(\tR\bobstacle\x123\n" +
+	"\x16cluster_erased_time_ms\x18\x06 \x01(\x04R\x13clusterErasedTimeMs\"Q\n" +
+	"\rErasureStatus\x12$\n" +
+	"\x0eerased_time_ms\x18\x01 \x01(\x04R\ferasedTimeMs\x12\x1a\n" +
+	"\bobstacle\x18\x02 \x01(\tR\bobstacleBDZBgithub.com/palisade-docs/quire/internal/data/collector/collectorpbb\x06proto3"
 
 var (
 	file_internal_data_collector_collectorpb_collector_proto_rawDescOnce sync.Once
@@ -1051,7 +1290,7 @@ func file_internal_data_collector_collectorpb_collector_proto_rawDescGZIP() []by
 	return file_internal_data_collector_collectorpb_collector_proto_rawDescData
 }
 
-var file_internal_data_collector_collectorpb_collector_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_internal_data_collector_collectorpb_collector_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_internal_data_collector_collectorpb_collector_proto_goTypes = []any{
 	(*HintRequest)(nil),             // 0: quire.internal.collector.HintRequest
 	(*MarkRequest)(nil),             // 1: quire.internal.collector.MarkRequest
@@ -1069,18 +1308,21 @@ var file_internal_data_collector_collectorpb_collector_proto_goTypes = []any{
 	(*ReseedRequest)(nil),           // 13: quire.internal.collector.ReseedRequest
 	(*ReleaseRequest)(nil),          // 14: quire.internal.collector.ReleaseRequest
 	(*Empty)(nil),                   // 15: quire.internal.collector.Empty
-	(*topologypb.KeyRange)(nil),     // 16: quire.internal.topology.KeyRange
+	(*ErasureRequest)(nil),          // 16: quire.internal.collector.ErasureRequest
+	(*ErasureResponse)(nil),         // 17: quire.internal.collector.ErasureResponse
+	(*ErasureStatus)(nil),           // 18: quire.internal.collector.ErasureStatus
+	(*topologypb.KeyRange)(nil),     // 19: quire.internal.topology.KeyRange
 }
 var file_internal_data_collector_collectorpb_collector_proto_depIdxs = []int32{
-	16, // 0: quire.internal.collector.MarkRequest.ranges:type_name -> quire.internal.topology.KeyRange
+	19, // 0: quire.internal.collector.MarkRequest.ranges:type_name -> quire.internal.topology.KeyRange
 	2,  // 1: quire.internal.collector.MarkRequest.compared_parts:type_name -> quire.internal.collector.ComparedPart
-	16, // 2: quire.internal.collector.ComparedPart.ranges:type_name -> quire.internal.topology.KeyRange
-	16, // 3: quire.internal.collector.MarkResponse.missed_ranges:type_name -> quire.internal.topology.KeyRange
+	19, // 2: quire.internal.collector.ComparedPart.ranges:type_name -> quire.internal.topology.KeyRange
+	19, // 3: quire.internal.collector.MarkResponse.missed_ranges:type_name -> quire.internal.topology.KeyRange
 	3,  // 4: quire.internal.collector.MarkResponse.digests:type_name -> quire.internal.collector.KeyDigest
 	5,  // 5: quire.internal.collector.MarkResponse.difference_record:type_name -> quire.internal.collector.DifferenceRecord
-	16, // 6: quire.internal.collector.DifferenceRecord.differing_ranges:type_name -> quire.internal.topology.KeyRange
-	16, // 7: quire.internal.collector.DifferenceRecord.lacking_ranges:type_name -> quire.internal.topology.KeyRange
-	16, // 8: quire.internal.collector.DifferenceRecord.sourceless_ranges:type_name -> quire.internal.topology.KeyRange
+	19, // 6: quire.internal.collector.DifferenceRecord.differing_ranges:type_name -> quire.internal.topology.KeyRange
+	19, // 7: quire.internal.collector.DifferenceRecord.lacking_ranges:type_name -> quire.internal.topology.KeyRange
+	19, // 8: quire.internal.collector.DifferenceRecord.sourceless_ranges:type_name -> quire.internal.topology.KeyRange
 	5,  // 9: quire.internal.collector.RecordDifferenceRequest.record:type_name -> quire.internal.collector.DifferenceRecord
 	7,  // 10: quire.internal.collector.SweepRequest.tasks:type_name -> quire.internal.collector.MarkTask
 	11, // 11: quire.internal.collector.FetchResponse.groups:type_name -> quire.internal.collector.GroupMarks
@@ -1102,7 +1344,7 @@ func file_internal_data_collector_collectorpb_collector_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_data_collector_collectorpb_collector_proto_rawDesc), len(file_internal_data_collector_collectorpb_collector_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

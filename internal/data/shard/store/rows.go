@@ -53,7 +53,12 @@ type RowStore interface {
 	Store
 	// RetireFiles makes the following checkpoints move the live data out of all existing files, and delete those. It
 	// returns about the size of that data, and does not run concurrently with a checkpoint or Reset.
-	RetireFiles() (liveBytes int64, err error)
+	RetireFiles() (liveBytes int64, areRemoved func() bool, err error)
+	// TrackHistory returns a function that reports whether all old values that exist now have been reclaimed.
+	TrackHistory() (isReclaimed func() bool)
+	// RecomputeBounds removes the parts of deleted keys from the index of the store, in one step from the key start. It returns
+	// the start of the next step, which is keyspace.MaxBound after the last, and the bytes that it has read.
+	RecomputeBounds(start string) (nextStart string, byteCount int, err error)
 	// HasSkippedWrites reports whether damage has delayed a write in keyRange, whose row is then missing.
 	HasSkippedWrites(keyRange keyspace.Range) bool
 }

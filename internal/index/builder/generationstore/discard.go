@@ -3,9 +3,13 @@ package generationstore
 import (
 	"context"
 	"errors"
+	"io/fs"
+	"slices"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/palisade-docs/quire/internal/storage/durable"
 )
 
 // Freeing a large file at once delays the syncs of commits, above all on a file system that discards
@@ -35,6 +39,24 @@ func (s *Store) DiscardDirectories(shouldDiscard func(Location) bool) {
 		}
 		return true
 	})
+}
+
+// HasDiscardedFiles reports whether FreeDiscardedFiles has work left.
+func (s *Store) HasDiscardedFiles() bool {
+	names, _ := s.env.FS.List(s.path)
+	return slices.ContainsFunc(names, func(name string) bool { return strings.HasSuffix(name, "."+discardedExtension) })
+}
+
+// SyncRemovals makes the earlier removals of files and directories durable.
+func (s *Store) SyncRemovals() error {
+	err := durable.SyncDirectory(s.env.FS, s.path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	for _, location := range s.ListLocations() {
+		err = errors.Join(err, durable.SyncDirectory(s.env.FS, s.GetDirectory(location).path))
+	}
+	return err
 }
 
 // FreeDiscardedFiles deletes the files that DiscardDirectories has left, also before a restart, at the

@@ -52,7 +52,17 @@ type Files struct {
 }
 
 // RetireFiles makes the next WriteBatch start a segment. The earlier entries then leave the disk with their compaction.
-func (f *Files) RetireFiles() { f.isRetirementPending.Store(true) }
+// areRemoved reports whether that has happened. Its calls must not overlap.
+func (f *Files) RetireFiles() (areRemoved func() bool) {
+	f.isRetirementPending.Store(true)
+	var areSegmentsRemoved func() bool
+	return func() bool {
+		if areSegmentsRemoved == nil && !f.isRetirementPending.Load() {
+			areSegmentsRemoved = f.wal.TrackRetiredFiles()
+		}
+		return areSegmentsRemoved != nil && areSegmentsRemoved()
+	}
+}
 
 // WriteBatch makes the writes of batch durable.
 func (f *Files) WriteBatch(batch *Batch) error {
@@ -61,10 +71,11 @@ func (f *Files) WriteBatch(batch *Batch) error {
 			return err
 		}
 	}
-	if f.isRetirementPending.Swap(false) {
+	if f.isRetirementPending.Load() {
 		if err := f.wal.RetireFiles(); err != nil {
 			return err
 		}
+		f.isRetirementPending.Store(false)
 	}
 	writes := batch.Writes
 	for i := len(writes) - 1; i >= 0; i-- {

@@ -60,6 +60,9 @@ const (
 	// HistoryServicePurgeHistoryProcedure is the fully-qualified name of the HistoryService's
 	// PurgeHistory RPC.
 	HistoryServicePurgeHistoryProcedure = "/quire.v1.HistoryService/PurgeHistory"
+	// HistoryServiceGetErasureStatusProcedure is the fully-qualified name of the HistoryService's
+	// GetErasureStatus RPC.
+	HistoryServiceGetErasureStatusProcedure = "/quire.v1.HistoryService/GetErasureStatus"
 	// HistoryServiceExportHistoryProcedure is the fully-qualified name of the HistoryService's
 	// ExportHistory RPC.
 	HistoryServiceExportHistoryProcedure = "/quire.v1.HistoryService/ExportHistory"
@@ -87,6 +90,8 @@ type HistoryServiceClient interface {
 	ListAdminActions(context.Context, *v1.ListAdminActionsRequest) (*v1.ListAdminActionsResponse, error)
 	// PurgeHistory erases the deleted and replaced objects under a prefix, and its unfinished S3 uploads if it has no object.
 	PurgeHistory(context.Context, *v1.PurgeHistoryRequest) (*v1.PurgeHistoryResponse, error)
+	// GetErasureStatus tells which purges have left the files of every node.
+	GetErasureStatus(context.Context, *v1.GetErasureStatusRequest) (*v1.GetErasureStatusResponse, error)
 	// ExportHistory and ImportHistory serve `quire backup` and `quire restore`. Their pages are opaque.
 	ExportHistory(context.Context, *v1.ExportHistoryRequest) (*v1.ExportHistoryResponse, error)
 	ImportHistory(context.Context, *v1.ImportHistoryRequest) (*v1.ImportHistoryResponse, error)
@@ -157,6 +162,12 @@ func NewHistoryServiceClient(httpClient connect.HTTPClient, baseURL string, opts
 			connect.WithSchema(historyServiceMethods.ByName("PurgeHistory")),
 			connect.WithClientOptions(opts...),
 		),
+		getErasureStatus: connect.NewClient[v1.GetErasureStatusRequest, v1.GetErasureStatusResponse](
+			httpClient,
+			baseURL+HistoryServiceGetErasureStatusProcedure,
+			connect.WithSchema(historyServiceMethods.ByName("GetErasureStatus")),
+			connect.WithClientOptions(opts...),
+		),
 		exportHistory: connect.NewClient[v1.ExportHistoryRequest, v1.ExportHistoryResponse](
 			httpClient,
 			baseURL+HistoryServiceExportHistoryProcedure,
@@ -183,6 +194,7 @@ type historyServiceClient struct {
 	listWrites       *connect.Client[v1.ListWritesRequest, v1.ListWritesResponse]
 	listAdminActions *connect.Client[v1.ListAdminActionsRequest, v1.ListAdminActionsResponse]
 	purgeHistory     *connect.Client[v1.PurgeHistoryRequest, v1.PurgeHistoryResponse]
+	getErasureStatus *connect.Client[v1.GetErasureStatusRequest, v1.GetErasureStatusResponse]
 	exportHistory    *connect.Client[v1.ExportHistoryRequest, v1.ExportHistoryResponse]
 	importHistory    *connect.Client[v1.ImportHistoryRequest, v1.ImportHistoryResponse]
 }
@@ -268,6 +280,15 @@ func (c *historyServiceClient) PurgeHistory(ctx context.Context, req *v1.PurgeHi
 	return nil, err
 }
 
+// GetErasureStatus calls quire.v1.HistoryService.GetErasureStatus.
+func (c *historyServiceClient) GetErasureStatus(ctx context.Context, req *v1.GetErasureStatusRequest) (*v1.GetErasureStatusResponse, error) {
+	response, err := c.getErasureStatus.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // ExportHistory calls quire.v1.HistoryService.ExportHistory.
 func (c *historyServiceClient) ExportHistory(ctx context.Context, req *v1.ExportHistoryRequest) (*v1.ExportHistoryResponse, error) {
 	response, err := c.exportHistory.CallUnary(ctx, connect.NewRequest(req))
@@ -305,6 +326,8 @@ type HistoryServiceHandler interface {
 	ListAdminActions(context.Context, *v1.ListAdminActionsRequest) (*v1.ListAdminActionsResponse, error)
 	// PurgeHistory erases the deleted and replaced objects under a prefix, and its unfinished S3 uploads if it has no object.
 	PurgeHistory(context.Context, *v1.PurgeHistoryRequest) (*v1.PurgeHistoryResponse, error)
+	// GetErasureStatus tells which purges have left the files of every node.
+	GetErasureStatus(context.Context, *v1.GetErasureStatusRequest) (*v1.GetErasureStatusResponse, error)
 	// ExportHistory and ImportHistory serve `quire backup` and `quire restore`. Their pages are opaque.
 	ExportHistory(context.Context, *v1.ExportHistoryRequest) (*v1.ExportHistoryResponse, error)
 	ImportHistory(context.Context, *v1.ImportHistoryRequest) (*v1.ImportHistoryResponse, error)
@@ -371,6 +394,12 @@ func NewHistoryServiceHandler(svc HistoryServiceHandler, opts ...connect.Handler
 		connect.WithSchema(historyServiceMethods.ByName("PurgeHistory")),
 		connect.WithHandlerOptions(opts...),
 	)
+	historyServiceGetErasureStatusHandler := connect.NewUnaryHandlerSimple(
+		HistoryServiceGetErasureStatusProcedure,
+		svc.GetErasureStatus,
+		connect.WithSchema(historyServiceMethods.ByName("GetErasureStatus")),
+		connect.WithHandlerOptions(opts...),
+	)
 	historyServiceExportHistoryHandler := connect.NewUnaryHandlerSimple(
 		HistoryServiceExportHistoryProcedure,
 		svc.ExportHistory,
@@ -403,6 +432,8 @@ func NewHistoryServiceHandler(svc HistoryServiceHandler, opts ...connect.Handler
 			historyServiceListAdminActionsHandler.ServeHTTP(w, r)
 		case HistoryServicePurgeHistoryProcedure:
 			historyServicePurgeHistoryHandler.ServeHTTP(w, r)
+		case HistoryServiceGetErasureStatusProcedure:
+			historyServiceGetErasureStatusHandler.ServeHTTP(w, r)
 		case HistoryServiceExportHistoryProcedure:
 			historyServiceExportHistoryHandler.ServeHTTP(w, r)
 		case HistoryServiceImportHistoryProcedure:
@@ -450,6 +481,10 @@ func (UnimplementedHistoryServiceHandler) ListAdminActions(context.Context, *v1.
 
 func (UnimplementedHistoryServiceHandler) PurgeHistory(context.Context, *v1.PurgeHistoryRequest) (*v1.PurgeHistoryResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("quire.v1.HistoryService.PurgeHistory is not implemented"))
+}
+
+func (UnimplementedHistoryServiceHandler) GetErasureStatus(context.Context, *v1.GetErasureStatusRequest) (*v1.GetErasureStatusResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("quire.v1.HistoryService.GetErasureStatus is not implemented"))
 }
 
 func (UnimplementedHistoryServiceHandler) ExportHistory(context.Context, *v1.ExportHistoryRequest) (*v1.ExportHistoryResponse, error) {

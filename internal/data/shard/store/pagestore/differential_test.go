@@ -171,6 +171,10 @@ func (d *differential) compareReads(keyRange keyspace.Range) {
 }
 
 func TestMatchesPebbleStoreThroughPowerLosses(t *testing.T) {
+	compareWithPebbleStore(t, func(*differential) []func() { return nil })
+}
+
+func compareWithPebbleStore(t *testing.T, listExtraActions func(*differential) []func()) {
 	for seed := range uint64(16) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
@@ -184,6 +188,7 @@ func TestMatchesPebbleStoreThroughPowerLosses(t *testing.T) {
 			d.openSubject()
 			defer func() { _, _ = d.subject.Close(), d.reference.Close() }()
 			actions := []func(){d.applyCommits, d.applyCommits, d.raiseFloors, d.raiseFloors, d.writeCheckpoint, d.writeCheckpoint, d.cutPower, d.reimportRange}
+			actions = append(actions, listExtraActions(d)...)
 			for range 60 {
 				actions[d.generator.IntN(len(actions))]()
 				d.compareReads(d.generator.DrawRange())

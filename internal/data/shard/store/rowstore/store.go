@@ -3,6 +3,7 @@ package rowstore
 import (
 	"cmp"
 	"errors"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -181,15 +182,26 @@ func (s *Store) EraseRows(through versionmap.Map) {
 }
 
 // RetireFiles has each file with erased rows rewritten in the background, and returns their size.
-func (s *Store) RetireFiles() (byteCount int64) {
-	for _, next := range s.listRuns(isInFile) {
-		if next.hasErasures() {
-			next.isRetired.Store(true)
-			byteCount += next.byteCount
+func (s *Store) RetireFiles() (byteCount int64, areRemoved func() bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	// A file without a run has been replaced, and awaits a checkpoint.
+	retired := maps.Clone(s.files)
+	for _, next := range filterRuns(s.runs, isInFile) {
+		if !next.hasErasures() {
+			delete(retired, next.run)
+			continue
 		}
+		next.isRetired.Store(true)
+		byteCount += next.byteCount
 	}
 	s.filesSignal.Send()
-	return byteCount
+	return byteCount, func() bool {
+		s.mutex.Lock()
+		defer s.mutex.Unlock()
+		maps.DeleteFunc(retired, func(opened *run, _ bool) bool { return !s.files[opened] })
+		return len(retired) == 0
+	}
 }
 
 func isInFile(r maskedRun) bool   { return r.file != nil }
