@@ -9,6 +9,7 @@ The node returned on its own disk, and every read of the shard got 503.
 
 **Cost.** A replica that really is below the floor holds it while it is down or unreadable, and for 10 s after its start. That applies only while all more advanced replicas lack keys.
 
-**What remains.** By reading, a stale report that marks a replica as lacking is still trusted. The voter would have to miss that replica's whole repair and the departure of its source.
+**In 0.7.0.** A stale report that marked a silent replica as lacking was still trusted, although it may have been repaired since. A unit case showed the floor passing it; no cluster was made to do so.
+Only a running node's report of lacking keys now counts. The case "no complete replica" had an absent node and so demanded the bug; it now has a running one.
 
 **Test.** Four cases of `TestLastCompleteReplicaHoldsTheFeedFloor` fail without the fix. They replace the case "below the floor", whose absent node demanded this bug.

@@ -72,7 +72,12 @@ func (p *planner) findRequiredSourceVersion(ranges keyspace.RangeSet, replicas [
 			break
 		}
 		ownLacking := set.getLackingRanges(m)
-		if required := lacking.Subtract(ownLacking); len(required) > 0 {
+		// A silent replica may have been repaired since its report.
+		required := lacking
+		if m.IsUp {
+			required = lacking.Subtract(ownLacking)
+		}
+		if len(required) > 0 {
 			version = min(version, p.getSourceVersion(m.Id, required))
 		}
 		if durableVersions[m.index] >= max(p.Watermarks.FeedFloor, keyspace.InitialVersion) {

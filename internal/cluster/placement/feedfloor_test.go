@@ -118,7 +118,8 @@ func TestLastCompleteReplicaHoldsTheFeedFloor(t *testing.T) {
 		"absent with a stale report":     {Health{1: lacking, 2: lacking, 3: newHealth(oldFloor-1, retention, nil)}, oldFloor},
 		"up with a stale report":         {Health{1: lacking, 2: lacking, 3: newHealth(oldFloor-1, 0, nil)}, oldFloor},
 		"another complete replica":       {Health{1: lacking, 2: newHealth(version, 0, nil), 3: absent}, version},
-		"no complete replica":            {Health{1: lacking, 2: lacking, 3: newHealth(absentVersion, retention, held)}, version},
+		"no complete replica":            {Health{1: lacking, 2: lacking, 3: newHealth(oldFloor-1, 0, held)}, version},
+		"absent, last seen as lacking":   {Health{1: lacking, 2: lacking, 3: newHealth(absentVersion, retention, held)}, absentVersion},
 	} {
 		watermarks := &topologypb.Watermarks{Version: version, FeedFloor: oldFloor, ReadFloor: version}
 		if floor := ComputeFeedFloor(Input{Map: clusterMap, Watermarks: watermarks, Health: test.health}); floor != test.expected {
