@@ -18,8 +18,9 @@
 //     that. A node that is down keeps its copy or its vote if the only successors would break this.
 //   - The map's fault tolerance rises only after every shard, blob group and voter provides it.
 //   - No move starts on the last writable blob group.
+//   - A mass failure delays only the repairs that leave two running copies, and by a bounded time.
 //   - A blob group leaves the map only if it is sealed, has no pending handoff, and all members report it
 //     empty at its epoch.
 //   - A node that is down for less than the repair delay loses no data and no vote.
-//   - The planner changes nothing unless a majority of all members is up, and never removes a member.
+//   - The planner changes nothing unless a majority of all members is up and none is undecided, and never removes a member.
 package placement

@@ -90,3 +90,23 @@ func BenchmarkRecordRequest(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkBuildResponse times what the console and a scrape ask of a voter that has the reports of 1,000 nodes.
+func BenchmarkBuildResponse(b *testing.B) {
+	const duration = 20 * time.Second
+	var recorder Recorder
+	var sum history
+	for elapsed := reportInterval; elapsed <= duration; elapsed += reportInterval {
+		for id := range uint64(1000) {
+			for index := range uint64(maxReportedLoadCount) {
+				recorder.RecordRequest(KindCommit, fmt.Sprintf("tenant-%d/projects/%d/a", id%100+index, id), time.Millisecond, false)
+			}
+			report := recorder.takeReport(reportInterval)
+			report.NodeId = id + 1
+			sum.addReport(report, elapsed)
+		}
+	}
+	for b.Loop() {
+		sum.buildResponse(time.Time{}, duration)
+	}
+}
