@@ -139,6 +139,8 @@ Figures and names of tests here are history, taken at the commit that added them
 
 ## Nodes and cluster
 
+- [The control plane's cost, the shared status, and a voter's own delay](control-plane-cost.md)
+- [A lost zone is repaired in waves](zone-loss-pacing.md)
 - [A cluster version, and rolling upgrades](cluster-version.md)
 - [What SIGTERM hands over](graceful-shutdown.md)
 - [Failover without waiting for the failure detector](failover.md)
@@ -202,6 +204,7 @@ Figures and names of tests here are history, taken at the commit that added them
 
 A prefix gives the class: CI for an unreliable check, L for a loss, W for a wrong answer, C for a crash, SEC for security, H for a hang, and O for another broken promise.
 
+- [A node that lost large packets was ready and healthy](bugs/bug-D1-mtu-mismatch.md)
 - [Resumed watches stopped all commits](bugs/bug-resumed-watches-stall-commits.md)
 - [An interrupted fallocate counted as a failure](bugs/bug-interrupted-fallocate.md)
 - CI1: [A turn was granted at an expired version](bugs/bug-CI1-turn-at-expired-version.md)

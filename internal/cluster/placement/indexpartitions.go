@@ -352,13 +352,14 @@ func (p *indexPlanner) balancePartitions() {
 	}
 }
 
-// assignStandbys keeps a standby that no longer stores data, or that shares the builder's host, until the builder has loaded its copy.
+// assignStandbys keeps a standby that no longer stores data, or that shares the builder's host or zone, until the builder has loaded its copy.
+// A partition that loses both nodes is rebuilt.
 func (p *indexPlanner) assignStandbys() {
 	var orphans []*partitionState
+	hasSeveralHosts, hasSeveralZones := countHosts(p.builders) > 1, len(countByDomain(p.builders, getZone)) > 1 && !p.isMassFailure()
 	for _, partition := range p.partitions {
 		standby := p.getMember(partition.Standby)
-		isMisplaced := partition.isCurrent && standby.host == partition.builder.host &&
-			slices.ContainsFunc(p.builders, func(m *member) bool { return m.host != partition.builder.host })
+		isMisplaced := partition.isCurrent && (hasSeveralHosts && standby.host == partition.builder.host || hasSeveralZones && standby.zone == partition.builder.zone)
 		if standby != partition.builder && !isMisplaced && (p.shardPool.hasCandidate(standby) || standby.IsUp && !partition.isCurrent || p.isReplacementDeferred(standby, partition.Id)) {
 			p.standbyCounts[standby.index]++
 		} else {

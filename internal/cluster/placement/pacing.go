@@ -16,6 +16,8 @@ const (
 	maxStaggerUnitCount = 15
 	maxStaggerUnit      = time.Minute
 	wavesPerStaggerUnit = 6
+	// The log and the bundles may grow until the last shard is repaired, so pacing ends well before their disks are full.
+	minLogReserveFactor = 4
 	// A paced repair uses a node's limits on moves divided by pacedMoveDivisor.
 	pacedMoveDivisor = 4
 	// A pool has one move that improves an acceptable spread for each nodesPerSpreadMove nodes, and at least minSpreadMoveCount.
@@ -53,7 +55,7 @@ func (p *planner) isMassFailure() bool { return p.affectedHolderCount > maxUnpac
 // isPaced reports whether the repair of set yields to others. Full disks need the space that only repairs release.
 func (p *planner) isPaced(set *replicaSet) bool {
 	servingCount := countIf(set.members, set.isServedBy)
-	return p.isMassFailure() && !p.isShortOfSpace && servingCount >= max(2, len(set.members)-1)
+	return p.isMassFailure() && !p.isShortOfSpace && !p.isLogShortOfSpace && servingCount >= max(2, len(set.members)-1)
 }
 
 // isReplacementDeferred reports whether m has failed, and keeps its copy of the set or the index partition with the given id for now.

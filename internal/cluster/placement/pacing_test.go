@@ -158,3 +158,27 @@ func TestReturnedReplicaIsReplacedOnlyIfItDoesNotGain(t *testing.T) {
 		}
 	}
 }
+
+func TestFillingGatewayEndsThePacing(t *testing.T) {
+	f := newFleet(t, 1, 120, 24, 10e6)
+	f.stopZone()
+	f.skipSeconds(60)
+	gateways := filterItems(f.input.Map.Nodes, func(node *topologypb.Node) bool { return node.IsCommitGateway && node.Zone != fleetLostZone })
+	report := f.input.Health[gateways[0].Id].Report
+	report.DiskTotalBytes, report.DiskFreeBytes = 100<<30, 3<<30
+	shards := PlanNextMap(f.input).Shards
+	if count := countIf(shards, func(shard *topologypb.Shard) bool { return shard.MoveEpoch != 0 }); count < len(shards)/2 {
+		t.Errorf("%d of %d shards move, expected at least half", count, len(shards))
+	}
+}
+
+func TestStandbyLeavesTheZoneOfItsBuilder(t *testing.T) {
+	f := newFleet(t, 1, 60, 24, 10e6)
+	partition := f.input.Map.IndexPartitions[0]
+	partition.Standby = partition.Builder + 3
+	f.runStep()
+	clusterMap := topology.NewMap(f.input.Map)
+	if partition = clusterMap.IndexPartitions[0]; clusterMap.FindNode(partition.Standby).Zone == clusterMap.FindNode(partition.Builder).Zone {
+		t.Errorf("partition %v has both nodes in one zone, expected two zones", partition)
+	}
+}

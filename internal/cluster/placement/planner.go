@@ -87,7 +87,9 @@ type planner struct {
 	storageCount int
 	// isShortOfSpace means that a running storage node has less than twice its reserve.
 	isShortOfSpace bool
-	repairDelay    time.Duration
+	// isLogShortOfSpace means that a running voter or commit gateway has less than minLogReserveFactor times its reserve.
+	isLogShortOfSpace bool
+	repairDelay       time.Duration
 	// affectedHolderCount counts the members of sets that are down or catching up.
 	affectedHolderCount int
 
@@ -178,6 +180,7 @@ func newPlanner(input Input, next *topologypb.ClusterMap) *planner {
 		p.members, p.membersByID[node.Id] = append(p.members, m), m
 		p.zoneSizes[m.zone]++
 		p.isShortOfSpace = p.isShortOfSpace || m.IsUp && m.IsStorage && usage.AvailBytes < 2*disk.GetReservedBytes(usage)
+		p.isLogShortOfSpace = p.isLogShortOfSpace || m.IsUp && (m.IsVoter || m.IsCommitGateway) && usage.AvailBytes < minLogReserveFactor*disk.GetReservedBytes(usage)
 	}
 	if isSingleHost(next.Nodes) {
 		for _, m := range p.members {
