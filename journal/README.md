@@ -646,7 +646,7 @@ A prefix gives the class: CI for an unreliable check, L for a loss, W for a wron
 - W176: [An HTML file with many subscripts became `partial`](bugs/bug-W176-subscripts-exhaust-the-readings.md)
 - W185: [An S3 404 beside the deletion of a delete marker named no marker](bugs/bug-W185-missing-key-without-its-marker.md)
 - W186: [An HTTP PUT that echoed `s3:promotion` returned an ETag that the object did not have](bugs/bug-W186-put-etag-covers-a-promotion.md)
-- W187: [Another S3 gateway omits the id `null` for 1 s after versioning is first configured (open)](bugs/bug-W187-null-id-omitted-after-enabling.md)
+- W187: [Another S3 gateway omits the id `null` for 1 s after versioning is first configured](bugs/bug-W187-null-id-omitted-after-enabling.md)
 - H16: [A pause expired new upload leases and shortened the read window (H16)](bugs/bug-H16-pause-shortens-leases-and-windows.md)
 - H17: [A large table of erasures silently stopped repair (H17)](bugs/bug-H17-large-retention-table-stops-repair.md)
 - H18: [At f = 2, one stalled disk filled all others (H18)](bugs/bug-H18-stalled-replica-fills-other-disks.md)

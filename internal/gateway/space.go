@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/palisade-docs/quire/internal/base/daterecord"
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
@@ -45,13 +46,17 @@ func isFolderEmptied(written []keyState) bool {
 }
 
 // checkSpace returns NoSpace if most voters, or most replicas of a written shard, have no room for
-// the transaction. A minority of full disks falls behind instead. Deletes may use the reserve.
+// the transaction. A minority of full disks falls behind instead. Deletes may use the reserve. A purge or a change of a retention
+// may be the only way to free space, so only the blob holders refuse it, by disk.Guard.AdmitRecovery.
 func checkSpace(state *topology.State, written []keyState) error {
-	if len(state.FullNodes) == 0 {
+	writesKey := func(key string) bool {
+		return slices.ContainsFunc(written, func(candidate keyState) bool { return candidate.key == key })
+	}
+	if len(state.FullNodes) == 0 || writesKey(keyspace.RetentionChangeKey) {
 		return nil
 	}
-	refusingLevel, advice := disk.SpaceExhausted, "add space or nodes"
-	if slices.ContainsFunc(written, keyState.exists) && !isFolderEmptied(written) {
+	refusingLevel, advice := disk.SpaceExhausted, "purge history, or add space or nodes"
+	if slices.ContainsFunc(written, keyState.exists) && !isFolderEmptied(written) && !writesKey(daterecord.ReplacementKey) {
 		refusingLevel, advice = disk.SpaceReserved, "delete objects, or add space or nodes"
 	}
 	checkNodes := func(role string, ids []topology.NodeID) error {

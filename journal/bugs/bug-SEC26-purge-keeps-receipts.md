@@ -8,8 +8,11 @@
 
 **Rejected.** Storing a hash of the key: the receipt must keep the digests, and a purge could no longer find it.
 
-**Not changed.** A date record has the key of an object that was served within minutes of its write. A running gateway removes it once its period is closed. Deleting it earlier would let a date condition match other content,
-and without the key no gateway could decide to remove it (`TestKnownIssueDateRecordKeepsAPurgedKeyWhileNoGatewayRuns`).
+**Date records, fixed in 0.7.0.** Such a record has the key and 8 bytes of the digest of an object that was served within minutes of its write. Deleting it would let a date condition match other content.
+A purge now lists all records. One whose key has another object loses the digest. Those of absent keys become one record for each five minutes, with a hash of the purged folder, their latest date and the version at which the keys were absent.
+Only objects above that version count as modified for those dates, so the folder's current objects keep their conditions. After a restore all versions are higher, and then the folder's objects of those minutes count as modified too.
+These records are never removed. The listing covers the records of all tenants, since their keys are hashes. A read that began before the delete can still commit a record up to 2 s later.
+It needs cluster version 7, because a gateway of 0.6.0 ignores the new record. `TestPurgeRemovesNamesAndDigestsFromDateRecordsAndKeepsTheirConditions` shows it.
 
 **Cost.** A purge lists the hidden keys of its buckets. A resend of a purged object's completion gets `NoSuchUpload`, and writes nothing.
 

@@ -7,6 +7,6 @@ That states that the key has no version, and it had an object or a marker throug
 
 **Fix.** `objectSource.runRead` repeats the read if the latest version is an object. The earlier snapshot is no alternative: an erasure also hides the marker there.
 
-**Cost.** A read that loses the race takes another attempt. After eight lost attempts in a row it still gets the 404 without the header. Without a bound, a writer could keep a read from ever ending.
+**Cost.** A read that loses the race takes another attempt. After eight lost attempts in a row it gets 503, which SDKs retry; 0.6.0 sent the 404 without the header. Without a bound, a writer could keep a read from ever ending.
 
 **Test.** `TestReadBesideTheDeletionOfAMarkerIsRepeated`.

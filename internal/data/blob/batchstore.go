@@ -112,6 +112,9 @@ func (s *batchStore) addEntry(groupID uint64, id itemID, position wal.Position, 
 }
 
 func (s *batchStore) storeItems(groupID uint64, items []*blobpb.Item) error {
+	if !s.hasSpaceForItems(items) {
+		return s.newNoSpaceError()
+	}
 	return s.storeItemsOfGroups(func(int) uint64 { return groupID }, items)
 }
 
@@ -138,10 +141,12 @@ func (s *batchStore) hasSpaceForItems(items []*blobpb.Item) bool {
 	return s.env.Disk.HasRoomForCopy(2 * byteCount)
 }
 
+func (s *batchStore) newNoSpaceError() error {
+	return errcode.New(errcode.NoSpace, "node %d has %d free bytes", s.env.NodeID, s.env.Disk.GetUsage().AvailBytes)
+}
+
+// storeItemsOfGroups is storeItems without a check of the free space.
 func (s *batchStore) storeItemsOfGroups(getGroupID func(index int) uint64, items []*blobpb.Item) error {
-	if !s.hasSpaceForItems(items) {
-		return errcode.New(errcode.NoSpace, "node %d has %d free bytes", s.env.NodeID, s.env.Disk.GetUsage().AvailBytes)
-	}
 	defer s.tracker.endAppend(s.tracker.beginAppend())
 	positions, err := appendItems(s.log, getGroupID, items)
 	if err == nil {

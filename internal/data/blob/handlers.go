@@ -116,6 +116,8 @@ func (h *Holder) handlePut(ctx context.Context, request *blobpb.PutRequest) (*bl
 	switch {
 	case isBatch && h.batches.hasItems(request.GroupId, request.Items):
 		// A write without a quorum is repeated many times, and no commit advances the floor that would reclaim its copies.
+	case isBatch && !h.batches.hasSpaceForItems(request.Items) && !h.env.Disk.AdmitRecovery(uint64(byteCount)):
+		err = h.batches.newNoSpaceError()
 	case isBatch && request.IsDeferred:
 		err = h.batches.storeDeferred(request.GroupId, request.Items)
 	default:
@@ -152,7 +154,14 @@ func (h *Holder) checkSpace(request *blobpb.PutRequest) error {
 // storeAtOnce stores the items of request, which have byteCount bytes, and records the latency.
 func (h *Holder) storeAtOnce(request *blobpb.PutRequest, byteCount int) error {
 	startTime := time.Now()
-	if err := h.useUnverifiedInventory(request.Kind, func(store inventory) error { return store.storeItems(request.GroupId, request.Items) }); err != nil {
+	var err error
+	if request.Kind == blobpb.Kind_KIND_BATCH {
+		// The caller has checked the free space.
+		err = h.batches.storeItemsOfGroups(func(int) uint64 { return request.GroupId }, request.Items)
+	} else {
+		err = h.useUnverifiedInventory(request.Kind, func(store inventory) error { return store.storeItems(request.GroupId, request.Items) })
+	}
+	if err != nil {
 		return err
 	}
 	source, elapsed := throttle.SourceChunkSync, time.Since(startTime)

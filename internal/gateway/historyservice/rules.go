@@ -12,6 +12,7 @@ import (
 	"github.com/palisade-docs/quire/internal/data/retention/retentionpb"
 	"github.com/palisade-docs/quire/internal/gateway"
 	"github.com/palisade-docs/quire/internal/ordering/certifier"
+	"github.com/palisade-docs/quire/internal/rpc/admission"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
@@ -59,7 +60,7 @@ func (s *Service) SetRetention(ctx context.Context, request *quirev1.SetRetentio
 		return nil, errcode.New(errcode.InvalidArgument, "duration_ms is %d; the limit is %d, which is 100 years", request.DurationMs, uint64(maxDurationMs))
 	}
 	key := keyspace.RetentionRulePrefix + request.GetPrefix()
-	write := &quirev1.Write{Operation: &quirev1.Write_Put{Put: &quirev1.Put{Key: key, Metadata: retention.FormatRuleMetadata(request.DurationMs)}}}
+	write := newPut(key, retention.FormatRuleMetadata(request.DurationMs))
 	if request.DurationMs == 0 {
 		write = newDelete(key)
 	}
@@ -95,7 +96,7 @@ func (s *Service) SetRetention(ctx context.Context, request *quirev1.SetRetentio
 	}
 }
 
-// PurgeHistory erases the history under a prefix, and then the uploads that its deletion has left.
+// PurgeHistory erases the history under a prefix, and then the uploads and date records that its deletion has left.
 func (s *Service) PurgeHistory(ctx context.Context, request *quirev1.PurgeHistoryRequest) (*quirev1.PurgeHistoryResponse, error) {
 	scope := keyspace.RecursiveScope{AllowsPartialName: request.AllowPartialName, AllowsWholeStore: request.AllowWholeStore}
 	if err := cmp.Or(validateRulePrefix(request.Prefix), scope.ValidatePrefix("prefix of a purge", request.GetPrefix())); err != nil {
@@ -106,8 +107,13 @@ func (s *Service) PurgeHistory(ctx context.Context, request *quirev1.PurgeHistor
 		return nil, err
 	}
 	acknowledgementTime := time.Now().Add(gateway.PurgeAcknowledgementDelay)
+	// These steps hold one page at a time, which the call has reserved. A reservation would grow by every page.
+	ctx = admission.WithoutReservation(ctx)
 	if err := s.deleteOrphanedUploads(ctx, request.GetPrefix()); err != nil {
 		return nil, errcode.New(errcode.OutcomeUnknown, "the history is purged, but unfinished S3 uploads may remain, so purge again: %s", errcode.From(err).Message)
+	}
+	if err := s.replaceDateRecords(ctx, request.GetPrefix()); err != nil {
+		return nil, errcode.New(errcode.OutcomeUnknown, "the history is purged, but S3 date records may have its keys, so purge again: %s", errcode.From(err).Message)
 	}
 	if !lifetime.Sleep(ctx, time.Until(acknowledgementTime)) {
 		return nil, ctx.Err()
@@ -136,6 +142,10 @@ func (s *Service) commitPurge(ctx context.Context, request *quirev1.PurgeHistory
 		return &quirev1.PurgeHistoryResponse{Version: version}, err
 	}
 	return nil, errcode.New(errcode.PreconditionFailed, "the purge at snapshot %d was aborted: %s", snapshot, outcome.Reason)
+}
+
+func newPut(key string, metadata map[string]string) *quirev1.Write {
+	return &quirev1.Write{Operation: &quirev1.Write_Put{Put: &quirev1.Put{Key: key, Metadata: metadata}}}
 }
 
 func newDelete(key string) *quirev1.Write {

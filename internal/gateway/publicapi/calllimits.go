@@ -91,7 +91,7 @@ var callLimits = map[string]callLimit{
 	api.BeginHistory.GetName():     adminCall,
 	api.SetRestoreFence.GetName():  adminCall,
 	api.SetRetention.GetName():     adminCall,
-	api.PurgeHistory.GetName():     adminCall,
+	api.PurgeHistory.GetName():     {maxRequestBytes: maxAdminRequestBytes, pageBytes: maxPageBytes},
 	api.SetQuota.GetName():         adminCall,
 	api.DropIndexes.GetName():      adminCall,
 	api.RebuildIndexes.GetName():   adminCall,

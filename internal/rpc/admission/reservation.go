@@ -106,6 +106,11 @@ func ReserveAllocatedMemory(ctx context.Context, byteCount int64) error {
 	return nil
 }
 
+// WithoutReservation returns a context under which no memory is reserved.
+func WithoutReservation(ctx context.Context) context.Context {
+	return context.WithValue(ctx, reservationKey{}, (*Reservation)(nil))
+}
+
 // AddCost records work of the request of ctx that its messages do not show, for the Scheduler.
 func AddCost(ctx context.Context, cost time.Duration) {
 	if r, _ := ctx.Value(reservationKey{}).(*Reservation); r != nil {

@@ -54,6 +54,20 @@ func (g *Guard) AdmitDeletes(byteCount uint64) bool {
 	})
 }
 
+// maxRecoveryBytes exceeds the bundle of a purge of the longest prefix.
+const maxRecoveryBytes = 4 << 10
+
+// AdmitRecovery reports whether a bundle of byteCount bytes may use the remainder of a disk at SpaceExhausted. Gateways that
+// know that level send only purges and changes of retentions. The others get at most maxRecoveryBytes in two poll intervals.
+func (g *Guard) AdmitRecovery(byteCount uint64) bool {
+	return GetSpaceLevel(g.GetUsage()) == SpaceExhausted && g.admitWrites(byteCount, func(usage vfs.DiskUsage, copyBytes uint64) uint64 {
+		if copyBytes > putCopyCount*maxRecoveryBytes {
+			return usage.TotalBytes
+		}
+		return getExhaustedBytes(usage) / 4
+	})
+}
+
 // admitWrites accepts byteCount if the result of getMarginBytes stays free after its copies and those of the recent writes.
 func (g *Guard) admitWrites(byteCount uint64, getMarginBytes func(usage vfs.DiskUsage, copyBytes uint64) uint64) bool {
 	usage := g.GetUsage()

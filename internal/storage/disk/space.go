@@ -19,7 +19,7 @@ const (
 	SpaceAvailable SpaceLevel = iota
 	// SpaceReserved admits only deletes, control entries and compaction.
 	SpaceReserved
-	// SpaceExhausted admits no transaction. The remainder lets the log advance the floors that free space.
+	// SpaceExhausted admits only the commits that release history. The remainder lets the log advance the floors that free space.
 	SpaceExhausted
 )
 

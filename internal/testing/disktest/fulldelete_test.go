@@ -12,7 +12,6 @@ import (
 	"time"
 
 	"github.com/palisade-docs/quire"
-	"github.com/palisade-docs/quire/internal/testing/knownissue"
 )
 
 // requireSuccessWithin repeats operation every second until it succeeds.
@@ -44,29 +43,51 @@ func TestDeletesWorkOnADiskThatAnotherProgramKeepsFull(t *testing.T) {
 	})
 }
 
-func TestKnownIssueDeletesUnderARetentionLeaveNoRoomForAPurge(t *testing.T) {
-	knownissue.ExpectFailure(t, "the purge got no_space")
-	runIdleCluster(t, 16<<20, newCollectionOptions(1), func(t *testing.T, c *idleCluster) {
-		const objectCount = 3000
-		_, err := c.client.SetRetention(t.Context(), "objects/", time.Hour)
-		c.requireNoError(err)
-		c.requireNoError(c.putMetadataObjects("objects/", slices.Repeat([]string{"x"}, objectCount)))
-		time.Sleep(5 * time.Second)
-		c.GetDisk(0).Fill(0)
-		// The first refused delete shows that the others have used up the ballast.
-		for index := 0; index < objectCount && err == nil; index++ {
-			_, err = c.client.Delete(t.Context(), fmt.Sprint("objects/", index))
-			time.Sleep(50 * time.Millisecond)
-		}
-		if !errors.Is(err, quire.ErrNoSpace) {
-			t.Fatalf("the last delete returned %v, expected no_space", err)
-		}
-		time.Sleep(sweepTimeout)
-		if _, err = c.client.Purge(t.Context(), "objects/"); errors.Is(err, quire.ErrNoSpace) {
-			t.Fatalf("the purge got no_space: %v", err)
-		}
-		c.requireNoError(err)
-	})
+func TestPurgeFreesDisksThatDeletesUnderARetentionHaveExhausted(t *testing.T) {
+	for _, variant := range []struct {
+		nodeCount, descriptionBytes int
+		hasBodies, isRemoval        bool
+	}{{1, 1, true, false}, {1, 500, false, true}, {3, 500, false, false}} {
+		t.Run(fmt.Sprintf("%+v", variant), func(t *testing.T) {
+			runIdleCluster(t, 16<<20, newCollectionOptions(variant.nodeCount), func(t *testing.T, c *idleCluster) {
+				const objectCount = 3000
+				_, err := c.client.SetRetention(t.Context(), "objects/", 24*time.Hour)
+				c.requireNoError(err)
+				if variant.hasBodies {
+					c.putObjects(4, 1<<20)
+					_, err = c.client.DeletePrefix(t.Context(), "objects/")
+					c.requireNoError(err)
+				}
+				descriptions := make([]string, objectCount)
+				for index := range descriptions {
+					descriptions[index] = hex.EncodeToString(c.generateBody(variant.descriptionBytes))
+				}
+				for index, part := range slices.Collect(slices.Chunk(descriptions, 200)) {
+					c.requireSuccessWithin(time.Minute, func() error { return c.putMetadataObjects(fmt.Sprint("objects/", index, "/"), part) })
+				}
+				time.Sleep(2 * time.Minute)
+				for index := range variant.nodeCount {
+					c.GetDisk(index).Fill(0)
+				}
+				// The first refused delete shows that the others have used up the ballast.
+				for index := 0; index < objectCount && err == nil; index++ {
+					_, err = c.client.Delete(t.Context(), fmt.Sprint("objects/", index/200, "/", index%200))
+					time.Sleep(50 * time.Millisecond)
+				}
+				if !errors.Is(err, quire.ErrNoSpace) {
+					t.Fatalf("the last delete returned %v, expected no_space", err)
+				}
+				time.Sleep(sweepTimeout)
+				if variant.isRemoval {
+					_, err = c.client.SetRetention(t.Context(), "objects/", 0, quire.AllowErasure())
+				} else {
+					_, err = c.client.Purge(t.Context(), "objects/")
+				}
+				c.requireNoError(err)
+				c.requireSuccessWithin(15*time.Minute, func() error { return c.putMetadataObjects("later/", descriptions[:10]) })
+			})
+		})
+	}
 }
 
 func (c *idleCluster) putMetadataObjects(prefix string, descriptions []string) error {

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/base/daterecord"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/lifetime"
 	"github.com/palisade-docs/quire/internal/node"
@@ -102,7 +103,7 @@ func TestBackwardClockStepHidesNoWriteEvenAfterARestore(t *testing.T) {
 		later := f.recreateObject("acme/later", "first")
 		f.setClockOffset(0)
 		f.newRequest().recordOpenDates("", unchanged, earlier, later)
-		if listing, err := f.client.List(f.Context(), dateRecordsPrefix); err != nil || len(listing.Entries) != 0 {
+		if listing, err := f.client.List(f.Context(), daterecord.Prefix); err != nil || len(listing.Entries) != 0 {
 			f.Errorf("the date records are %+v with error %v, expected none", listing, err)
 		}
 		f.setClockOffset(-24 * time.Hour)
@@ -129,7 +130,7 @@ func TestBackwardClockStepHidesNoWriteAfterTheRemovalOfItsDateRecord(t *testing.
 		f.newRequest().recordOpenDates("", first)
 		f.setClockOffset(time.Hour)
 		f.requireSuccess(nil, f.server.removeDateRecords(f.Context(), time.Now().Add(time.Hour-dateRecordRetention)))
-		if listing, err := f.client.List(f.Context(), dateRecordsPrefix); err != nil || len(listing.Entries) != 0 {
+		if listing, err := f.client.List(f.Context(), daterecord.Prefix); err != nil || len(listing.Entries) != 0 {
 			f.Errorf("the date records are %+v with error %v, expected none", listing, err)
 		}
 		f.setClockOffset(-time.Hour)
@@ -209,7 +210,8 @@ func TestPeriodThatIsClosedAtTheStartOfARestoreAffectsNoRestoredObject(t *testin
 		// The restore needs several commits to delete these records.
 		f.requireSuccess(f.server.callers.root.Transact(f.Context(), func(tx *quire.Tx) error {
 			for version := range quire.Version(5000) {
-				dateRecord{key: unchanged.Key, version: version}.addPut(tx)
+				record := daterecord.Record{Key: unchanged.Key, Version: version}
+				tx.Put(record.FormatKey(), nil, quire.WithMetadata(record.FormatMetadata()))
 			}
 			return nil
 		}))

@@ -4,13 +4,12 @@ import (
 	"context"
 	"crypto/sha256"
 	"errors"
-	"fmt"
 	"slices"
-	"strconv"
 	"sync"
 	"time"
 
 	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/base/daterecord"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/lifetime"
 	"github.com/palisade-docs/quire/internal/rpc/api"
@@ -20,12 +19,6 @@ import (
 // Deletes and native writes leave no trace of what they replace, so the gateway commits a date record
 // before it states such a date. The record is removed unless a later version has the same date or an earlier one.
 const (
-	// dateRecordsPrefix is that of no bucket, because a name is not empty.
-	dateRecordsPrefix = keyspace.HiddenPrefix + "/dates/"
-	dateKeyName       = internalNamePrefix + "key"
-	dateVersionName   = internalNamePrefix + "version"
-	dateSecondName    = internalNamePrefix + "second"
-	dateIdentityName  = internalNamePrefix + "identity"
 	// openDateDuration covers a commit that was delayed after its stamp, and a node with a slow clock.
 	openDateDuration = maxClockSkew
 	// currentDateDuration is the second of a date, and one more for ordinary commits in flight.
@@ -39,46 +32,17 @@ const (
 	maxCachedDateCount      = 100_000
 )
 
-// dateRecord states that a caller may have second as the Last-Modified of key at version.
-type dateRecord struct {
-	key      string
-	version  quire.Version
-	second   int64
-	identity string
-}
-
-// getObjectIdentity is the same for an object that a restore has given another version.
 func getObjectIdentity(info *quire.ObjectInfo) string {
-	return fmt.Sprintf("%d %x", info.ChangeTime.UnixMilli(), info.SHA256[:digestBindingBytes])
+	return daterecord.FormatIdentity(info.ChangeTime.UnixMilli(), info.SHA256[:])
 }
 
-func newDateRecord(key string, info *quire.ObjectInfo) dateRecord {
-	return dateRecord{key: key, version: info.Version, second: info.ChangeTime.Unix(), identity: getObjectIdentity(info)}
+func newDateRecord(key string, info *quire.ObjectInfo) daterecord.Record {
+	return daterecord.Record{Key: key, Version: info.Version, Second: info.ChangeTime.Unix(), Identity: getObjectIdentity(info)}
 }
 
-// parseDateRecord leaves malformed numbers at 0, which matches no date.
-func parseDateRecord(stored *quire.ObjectInfo) dateRecord {
-	record := dateRecord{key: stored.Metadata[dateKeyName], identity: stored.Metadata[dateIdentityName]}
-	record.version, _ = strconv.ParseUint(stored.Metadata[dateVersionName], 10, 64)
-	record.second, _ = strconv.ParseInt(stored.Metadata[dateSecondName], 10, 64)
-	return record
-}
-
-// getDateRecordPrefix hashes key, which may have the maximum length.
-func getDateRecordPrefix(key string) string {
-	digest := sha256.Sum256([]byte(key))
-	return fmt.Sprintf("%s%x.", dateRecordsPrefix, digest[:16])
-}
-
-func (d dateRecord) addPut(tx *quire.Tx) {
-	version := strconv.FormatUint(d.version, 10)
-	tx.Put(getDateRecordPrefix(d.key)+version, nil, quire.WithContentType(uploadContentType),
-		quire.WithMetadata(map[string]string{dateKeyName: d.key, dateIdentityName: d.identity, dateVersionName: version, dateSecondName: strconv.FormatInt(d.second, 10)}))
-}
-
-// coversDate reports whether a caller may have date from a version before current.
-func (d dateRecord) coversDate(current *quire.ObjectInfo, date time.Time) bool {
-	return d.version < current.Version && d.second >= date.Unix() && d.identity != getObjectIdentity(current)
+// coversDate reports whether record shows that a caller may have date from a version before current.
+func coversDate(record daterecord.Record, current *quire.ObjectInfo, date time.Time) bool {
+	return record.Version < current.Version && record.Second >= date.Unix() && record.Identity != getObjectIdentity(current)
 }
 
 // dateCache holds the latest record of each object that this gateway has committed. Its entries have a fixed size.
@@ -93,20 +57,20 @@ type cachedDate struct {
 }
 
 // impliesRecord reports whether a committed record has the second of record and no later version of the same history.
-func (c *dateCache) impliesRecord(record dateRecord) bool {
+func (c *dateCache) impliesRecord(record daterecord.Record) bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	cached := c.datesByKeyDigest[sha256.Sum256([]byte(record.key))]
-	return cached.second == record.second && cached.version <= record.version && keyspace.IsSameHistory(cached.version, record.version)
+	cached := c.datesByKeyDigest[sha256.Sum256([]byte(record.Key))]
+	return cached.second == record.Second && cached.version <= record.Version && keyspace.IsSameHistory(cached.version, record.Version)
 }
 
-func (c *dateCache) addRecord(record dateRecord) {
+func (c *dateCache) addRecord(record daterecord.Record) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if c.datesByKeyDigest == nil || len(c.datesByKeyDigest) >= maxCachedDateCount {
 		c.datesByKeyDigest = map[[sha256.Size]byte]cachedDate{}
 	}
-	c.datesByKeyDigest[sha256.Sum256([]byte(record.key))] = cachedDate{record.version, record.second}
+	c.datesByKeyDigest[sha256.Sum256([]byte(record.Key))] = cachedDate{record.Version, record.Second}
 }
 
 // recordOpenDates must precede a response with the dates of objects, whose keys lack keyPrefix. If it
@@ -121,7 +85,7 @@ func (r *request) recordOpenDates(keyPrefix string, objects ...*quire.ObjectInfo
 			openObjects = append(openObjects, info)
 		}
 	}
-	records := map[*quire.ObjectInfo]dateRecord{}
+	records := map[*quire.ObjectInfo]daterecord.Record{}
 	for _, info := range append(openObjects, r.selectUncoveredObjects(keyPrefix, oldObjects)...) {
 		if record := newDateRecord(keyPrefix+info.Key, info); !r.server.recordedDates.impliesRecord(record) {
 			records[info] = record
@@ -134,7 +98,7 @@ func (r *request) recordOpenDates(keyPrefix string, objects ...*quire.ObjectInfo
 	defer cancel()
 	_, err := r.server.callers.root.Transact(ctx, func(tx *quire.Tx) error {
 		for _, record := range records {
-			record.addPut(tx)
+			tx.Put(record.FormatKey(), nil, quire.WithContentType(uploadContentType), quire.WithMetadata(record.FormatMetadata()))
 		}
 		return nil
 	})
@@ -149,8 +113,14 @@ func (r *request) recordOpenDates(keyPrefix string, objects ...*quire.ObjectInfo
 
 // isDateOfEarlierVersion reports whether a gateway has stated date, or a later one, for a version before current.
 func (r *request) isDateOfEarlierVersion(current *quire.ObjectInfo, date time.Time) (bool, error) {
-	for item, err := range r.server.callers.root.Scan(r.ctx, getDateRecordPrefix(current.Key), quire.Recursive()) {
-		if err != nil || parseDateRecord(&item.ObjectInfo).coversDate(current, date) {
+	for item, err := range r.server.callers.root.Scan(r.ctx, daterecord.GetRecordPrefix(current.Key), quire.Recursive()) {
+		if err != nil || coversDate(daterecord.ParseRecord(item.Metadata), current, date) {
+			return err == nil, err
+		}
+	}
+	// This scan follows the other, since a purge may replace a record between the two.
+	for item, err := range r.server.callers.root.Scan(r.ctx, daterecord.GetPurgedDatesPrefix(date), quire.Recursive()) {
+		if err != nil || daterecord.ParsePurgedDates(item.Metadata).CoversDate(current.Key, current.Version, date) {
 			return err == nil, err
 		}
 	}
@@ -169,14 +139,14 @@ func (s *Server) removeDateRecordsPeriodically(ctx context.Context) {
 // removeDateRecords deletes the records from before cutoff whose period is closed and whose date no current object has.
 // It then closes the periods that requests could not.
 func (s *Server) removeDateRecords(ctx context.Context, cutoff time.Time) error {
-	for start := dateRecordsPrefix; start != ""; {
-		page, err := s.callers.root.List(ctx, dateRecordsPrefix, quire.Recursive(), quire.StartingAt(start), quire.WithLimit(maxDateRecordBatchCount))
+	for start := daterecord.Prefix; start != ""; {
+		page, err := s.callers.root.List(ctx, daterecord.Prefix, quire.Recursive(), quire.StartingAt(start), quire.WithLimit(maxDateRecordBatchCount))
 		if err != nil {
 			return err
 		}
 		candidates := slices.DeleteFunc(page.Entries, func(stored quire.ObjectInfo) bool {
-			record := parseDateRecord(&stored)
-			return record.second >= cutoff.Unix() || keyspace.ValidateKey(record.key) != nil
+			record := daterecord.ParseRecord(stored.Metadata)
+			return record.Second >= cutoff.Unix() || keyspace.ValidateKey(record.Key) != nil
 		})
 		if candidates, err = s.selectClosedRecords(ctx, candidates); err != nil {
 			return err
@@ -191,7 +161,9 @@ func (s *Server) removeDateRecords(ctx context.Context, cutoff time.Time) error 
 
 // selectClosedRecords closes the periods of records, and returns those for which the cluster's clock allowed it.
 func (s *Server) selectClosedRecords(ctx context.Context, records []quire.ObjectInfo) ([]quire.ObjectInfo, error) {
-	getDate := func(stored *quire.ObjectInfo) time.Time { return time.Unix(parseDateRecord(stored).second, 0) }
+	getDate := func(stored *quire.ObjectInfo) time.Time {
+		return time.Unix(daterecord.ParseRecord(stored.Metadata).Second, 0)
+	}
 	periods := make([]keyspace.DatePeriod, len(records))
 	for index := range records {
 		periods[index] = keyspace.GetDatePeriod(getDate(&records[index]))
@@ -209,7 +181,7 @@ func (s *Server) selectClosedRecords(ctx context.Context, records []quire.Object
 func (s *Server) removeUnneededRecords(ctx context.Context, candidates []quire.ObjectInfo) error {
 	keys := make([]string, len(candidates))
 	for index := range candidates {
-		keys[index] = parseDateRecord(&candidates[index]).key
+		keys[index] = daterecord.ParseRecord(candidates[index].Metadata).Key
 	}
 	results, err := s.callers.root.Read(api.WithIgnoredRestore(ctx), quire.Reads{Stats: keys})
 	if err != nil {
@@ -217,7 +189,7 @@ func (s *Server) removeUnneededRecords(ctx context.Context, candidates []quire.O
 	}
 	_, err = s.callers.root.Transact(ctx, func(tx *quire.Tx) error {
 		for index, current := range results.Stats {
-			if current == nil || !parseDateRecord(&candidates[index]).coversDate(current, getLastModified(current)) {
+			if current == nil || !coversDate(daterecord.ParseRecord(candidates[index].Metadata), current, getLastModified(current)) {
 				tx.Delete(candidates[index].Key)
 			}
 		}

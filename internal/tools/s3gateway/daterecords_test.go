@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/base/daterecord"
 	"github.com/palisade-docs/quire/internal/base/lifetime"
 	"github.com/palisade-docs/quire/internal/node"
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
@@ -59,7 +60,7 @@ func TestSharedDateIsDetectedAfterTheReadWindowByAnotherGateway(t *testing.T) {
 				t.Errorf("%q with change time %v is modified since %v: %v with error %v, expected %v in the same second", key, info.ChangeTime, date, isModified, err, expected)
 			}
 		}
-		if listing, err := client.List(ctx, dateRecordsPrefix); err != nil || len(listing.Entries) != 2 {
+		if listing, err := client.List(ctx, daterecord.Prefix); err != nil || len(listing.Entries) != 2 {
 			t.Errorf("the records are %+v with error %v, expected those of the 2 modified objects", listing, err)
 		}
 	})

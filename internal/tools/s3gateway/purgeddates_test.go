@@ -1,25 +1,43 @@
 package s3gateway
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/palisade-docs/quire"
-	"github.com/palisade-docs/quire/internal/testing/knownissue"
+	"github.com/palisade-docs/quire/internal/base/daterecord"
 )
 
-func TestKnownIssueDateRecordKeepsAPurgedKeyWhileNoGatewayRuns(t *testing.T) {
-	knownissue.ExpectFailure(t, "a date record has the purged key")
+func TestPurgeRemovesNamesAndDigestsFromDateRecordsAndKeepsTheirConditions(t *testing.T) {
 	runWithClockFixture(t, func(f *clockFixture) {
-		const key = "acme/purged/name"
-		f.newRequest().recordOpenDates("", f.recreateObject(key, "body"))
-		f.requireSuccess(f.client.Delete(f.Context(), key))
+		const deletedKey, overwrittenKey, keptKey, otherKey = "acme/purged/secret", "acme/purged/overwritten", "acme/purged/kept", "acme/other/key"
+		time.Sleep(time.Until(time.Now().Truncate(time.Second).Add(time.Second)))
+		stated := map[string]*quire.ObjectInfo{}
+		for _, key := range []string{deletedKey, overwrittenKey, keptKey} {
+			stated[key] = f.recreateObject(key, "first "+key)
+			f.newRequest().recordOpenDates("", stated[key])
+		}
+		f.requireSuccess(f.client.Delete(f.Context(), deletedKey))
+		f.recreateObject(overwrittenKey, "second")
 		f.requireSuccess(f.client.Purge(f.Context(), "acme/purged/"))
-		time.Sleep(2 * dateRecordRetention)
-		for item, err := range f.client.Scan(f.Context(), dateRecordsPrefix, quire.Recursive()) {
-			if f.requireSuccess(nil, err); parseDateRecord(&item.ObjectInfo).key == key {
-				f.Fatal("a date record has the purged key")
+		for item, err := range f.client.Scan(f.Context(), daterecord.Prefix, quire.Recursive()) {
+			f.requireSuccess(nil, err)
+			for _, secret := range []string{deletedKey, daterecord.GetRecordPrefix(deletedKey), getObjectIdentity(stated[deletedKey]), getObjectIdentity(stated[overwrittenKey])} {
+				if text := fmt.Sprint(item.Key, item.Metadata); strings.Contains(text, secret) {
+					f.Errorf("the date record %q has %q of a purged object", text, secret)
+				}
 			}
+		}
+		if recreated := f.recreateObject(deletedKey, "second"); !getLastModified(recreated).Equal(getLastModified(stated[deletedKey])) {
+			f.Fatalf("the recreated object has the change time %v, expected the second of %v", recreated.ChangeTime, stated[deletedKey].ChangeTime)
+		}
+		stated[otherKey] = f.recreateObject(otherKey, "first")
+		time.Sleep(dateRecordRetention + time.Minute)
+		f.requireSuccess(nil, f.server.removeDateRecords(f.Context(), time.Now().Add(-dateRecordRetention)))
+		for key, info := range stated {
+			f.expectModified(info, key == deletedKey || key == overwrittenKey)
 		}
 	})
 }
@@ -35,8 +53,8 @@ func TestRestoreOfAPrefixDelaysTheRemovalOfNoDateRecord(t *testing.T) {
 		f.requireSuccess(f.client.BeginRestoreFence(f.Context(), "restored/", "backup"))
 		time.Sleep(dateRecordRetention + time.Minute)
 		f.requireSuccess(nil, f.server.removeDateRecords(f.Context(), time.Now().Add(-dateRecordRetention)))
-		listing, err := f.client.List(f.Context(), dateRecordsPrefix)
-		if err != nil || len(listing.Entries) != 1 || parseDateRecord(&listing.Entries[0]).key != "restored/recreated" {
+		listing, err := f.client.List(f.Context(), daterecord.Prefix)
+		if err != nil || len(listing.Entries) != 1 || daterecord.ParseRecord(listing.Entries[0].Metadata).Key != "restored/recreated" {
 			f.Errorf("the date records are %+v with error %v, expected only that of restored/recreated", listing.Entries, err)
 		}
 	})

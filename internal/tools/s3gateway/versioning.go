@@ -10,6 +10,7 @@ import (
 
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/base/lifetime"
 	"github.com/palisade-docs/quire/internal/data/retention"
 )
 
@@ -85,10 +86,18 @@ func putBucketVersioning(r *request) error {
 	case !slices.Contains(document.Status.Values(), document.Status):
 		return newMalformedXMLError("The Status is %.32q; expected Enabled or Suspended.", document.Status)
 	}
-	return updateBucketConfig(r, func(config *bucketConfig) (err error) {
+	mayBeFirst := false
+	err := updateBucketConfig(r, func(config *bucketConfig) (err error) {
 		config.Versioning, err = config.Versioning.applyStatus(document.Status == types.BucketVersioningStatusEnabled)
+		// The first request may have been a suspension, which makes two changes, or an earlier copy of r.
+		mayBeFirst = len(config.Versioning) <= 2
 		return err
 	})
+	// Until its cache expires, another gateway states no version id for an earlier object. Later changes affect no such id.
+	if err == nil && mayBeFirst && !lifetime.Sleep(r.ctx, configCacheDuration) {
+		return r.ctx.Err()
+	}
+	return err
 }
 
 func getBucketVersioning(r *request) error {

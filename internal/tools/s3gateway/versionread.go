@@ -18,6 +18,8 @@ import (
 // maxReadAttemptCount bounds the reads of a key that is deleted before each attempt and written after it.
 const maxReadAttemptCount = 8
 
+var errChangingVersion = newError(http.StatusServiceUnavailable, "SlowDown", "The key's latest version changed during each of %d reads. Send the request again.", maxReadAttemptCount)
+
 // objectSource is the object that a read or a copy names.
 type objectSource struct {
 	request *request
@@ -189,8 +191,10 @@ func (s objectSource) runRead(read func() error) error {
 		if !errors.Is(readErr, quire.ErrNotFound) {
 			return readErr
 		}
-		if hasObject, err := s.explainAbsence(); err != nil || !hasObject || attemptCount == maxReadAttemptCount {
+		if hasObject, err := s.explainAbsence(); err != nil || !hasObject {
 			return cmp.Or(err, readErr)
+		} else if attemptCount == maxReadAttemptCount {
+			return errChangingVersion
 		}
 	}
 }

@@ -4,9 +4,6 @@ import (
 	"errors"
 	"net/http/httptest"
 	"testing"
-
-	"github.com/palisade-docs/quire"
-	"github.com/palisade-docs/quire/internal/testing/knownissue"
 )
 
 const enabledVersioningDocument = "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>"
@@ -18,7 +15,7 @@ func TestReadBesideTheDeletionOfAMarkerIsRepeated(t *testing.T) {
 		sendRequest("PUT /acme", "", "200")
 		sendRequest("PUT /acme?versioning", enabledVersioningDocument, "200")
 		sendRequest("PUT /acme/key", "body", "200")
-		for raceCount, expectedErr := range map[int]error{1: nil, maxReadAttemptCount - 1: nil, maxReadAttemptCount: quire.ErrNotFound} {
+		for raceCount, expectedErr := range map[int]error{1: nil, maxReadAttemptCount - 1: nil, maxReadAttemptCount: errChangingVersion} {
 			r, attemptCount := f.newRequest(), 0
 			r.bucket, r.response.writer = "acme", httptest.NewRecorder()
 			err := objectSource{request: r, key: "acme/key"}.runRead(func() error {
@@ -36,9 +33,7 @@ func TestReadBesideTheDeletionOfAMarkerIsRepeated(t *testing.T) {
 	})
 }
 
-func TestKnownIssueOtherGatewayOmitsTheNullIDAfterVersioningIsEnabled(t *testing.T) {
-	const message = "the gateway with the cached configuration states the version id"
-	knownissue.ExpectFailure(t, message)
+func TestOtherGatewayStatesTheNullIDOnceVersioningIsEnabled(t *testing.T) {
 	runWithClockFixture(t, func(f *clockFixture) {
 		sendToFirst := f.connectCaller()
 		sendToFirst("PUT /acme", "", "200")
@@ -52,7 +47,7 @@ func TestKnownIssueOtherGatewayOmitsTheNullIDAfterVersioningIsEnabled(t *testing
 			f.Fatalf("the gateway that enabled versioning states the id %q, expected null", id)
 		}
 		if id := sendToSecond("GET /acme/key", "", "200 body"); id != nullVersionID {
-			f.Errorf("%s %q, expected null", message, id)
+			f.Errorf("the gateway with the cached configuration states the id %q, expected null", id)
 		}
 	})
 }
