@@ -61,6 +61,12 @@ func (p *planner) planVersioningRules(ctx context.Context, writes []write) error
 			return err
 		}
 		p.dependOnRules(prefix, keyspace.RetentionRulePrefix)
+		clusterVersion := topology.GetClusterVersion(p.shards.view.GetState().Map.ClusterMap)
+		if w.body != nil && clusterVersion >= release.ClusterVersion7 {
+			if err := p.deleteMarker(keyspace.VersioningStartKey); err != nil {
+				return err
+			}
+		}
 		refusal, err := retention.RuleChange{
 			Prefix: prefix, Apply: func(changed *retentionpb.Rule) { changed.VersioningDurationMs = durationMs },
 			Through: p.snapshot, Watermarks: p.shards.view.GetState().Watermarks, ListRules: p.shards.router.ListRetentions,
@@ -70,15 +76,21 @@ func (p *planner) planVersioningRules(ctx context.Context, writes []write) error
 		}
 		if refusal == nil {
 			continue
-		} else if topology.GetClusterVersion(p.shards.view.GetState().Map.ClusterMap) < release.ClusterVersion6 {
+		} else if clusterVersion < release.ClusterVersion6 {
 			// The caller's token may not read the enclosing prefix.
 			return errcode.New(errcode.PermissionDenied, "a shorter lifecycle of %q would erase history that an administrator's retention should keep; run `quire cluster finalize-upgrade` first", prefix)
 		}
-		key, err := p.internKey(keyspace.RetentionInheritanceKey)
-		if err != nil {
+		if err := p.deleteMarker(keyspace.RetentionInheritanceKey); err != nil {
 			return err
 		}
-		p.writeKey(key, value{})
 	}
 	return nil
+}
+
+func (p *planner) deleteMarker(key string) error {
+	interned, err := p.internKey(key)
+	if err == nil {
+		p.writeKey(interned, value{})
+	}
+	return err
 }

@@ -12,11 +12,12 @@ so the first condition now applies only to those. An error now fails the purge, 
 
 **A loss.** Beside two nested retentions, that bound [erased the history of the longer one](bug-L135-bounded-purge-shortens-a-retention.md).
 
-**Still open.** A tester purged a directory, and later an unused prefix in it. The first purge refuses the query of the second, which is then a whole one, so the enclosing states between the two are refused
-(`TestKnownIssuePurgeOfAnUnwrittenPrefixInAPurgedOneEndsTheEnclosingHistory`). Their files stay readable one by one. A fix needs both the version and the time of the first purge as the bound. It was not tried, since a wrong bound erases history.
+**Three more, fixed in 0.7.0.** An empty purge became a whole one whenever its query was refused or its commit aborted: after an earlier purge in or around the prefix, once the prefix's writes had expired, and after a conflict with the delete of an absent key.
+By reading, a replica that had swept further than the one that listed the retentions did it too. The replica that scans the prefix now returns the bound itself, with a version and a time from one table, raised past the expired rows.
+The time is never below that of the version, which the merge into a retention needs. An abort repeats the query. A replica of 0.6.0 ignores the new field, and answers as before.
+`TestPurgeOfAPrefixWithoutARetainedWriteLeavesTheEnclosingHistory` and `TestConflictTurnsNoEmptyPurgeIntoAWholeOne` show it.
 
-**Rejected.** Bounding every purge by the prefix's last write, which needs a scan of all its history. So a second purge of a prefix that had writes still moves its
-horizon.
+**Rejected.** Bounding every purge by the prefix's last write, which needs a scan of all its history.
 
 **Cost.** Two queries before a purge, which therefore needs a replica of its prefix.
 

@@ -1,6 +1,6 @@
 # W161: a retention of a versioned bucket keeps history from before the versioning
 
-**Found by** a model-made reading of [L96's fix](bug-L96-nested-retention-inherits-nothing.md). **Not fixed.** A bucket under a retention of 5 minutes gets versioning, and then a retention of its own of 1 minute.
+**Found by** a model-made reading of [L96's fix](bug-L96-nested-retention-inherits-nothing.md). A bucket under a retention of 5 minutes gets versioning, and then a retention of its own of 1 minute.
 The objects that were replaced before the versioning, and had not yet expired, then last as long as its noncurrent versions, by default 100 years. Nothing is lost, and a purge erases them. Only the simulator has shown it.
 
 **Cause.** The bucket's versioning and its retention are one rule, with one horizon and the longer of both durations. The retention takes over the enclosing horizon, and the versioning's duration then applies to it.
@@ -9,6 +9,14 @@ The objects that were replaced before the versioning, and had not yet expired, t
 |---|---|
 | A versioned bucket's retention takes over nothing | That is L96: the removal of the enclosing retention erases what the bucket's should keep |
 | It takes over only its own duration of history | That part still lasts 100 years |
-| A horizon for each of the two durations | It changes the stored rules, their transfer and the backup format, and an error there erases history. It was not built |
+| Refuse that `retention set` | It misses a retention that precedes the versioning, which has the same effect, and blocks a legal hold for the enclosing duration |
+| A background purge of that part | A job that erases on an inferred decision, and overrides nested retentions |
+| A second rule for the prefix | Every lookup, transfer and backup assumes one |
 
-**Test.** `TestKnownIssueRetentionOfAVersionedBucketKeepsEarlierHistoryForItsLifecycle`.
+**Fix.** The earlier history is the oldest, so one horizon suffices. The rule stores the time at which the versioning began, and the horizon advances by the administrators' duration until it reaches that time.
+A change of that duration moves the horizon without a former duration, so a sweep that is running then erases nothing under the rule. A longer one can make rows readable again that no sweep had reached.
+
+Replicas must agree on the horizon: otherwise a revert could copy a row from one whose chunks the others have released. So only a commit with a marker of cluster version 7 stores the time.
+**A bucket that was versioned earlier keeps the bug**, since no replica has that time.
+
+**Tests.** `TestVersioningExtendsNoEarlierHistory`, `TestRestoreKeepsTheStartOfTheVersioning`, `TestChangeOfARetentionStopsTheRunningSweepOfHistoryBeforeTheVersioning`, and `TestKnownIssueVersioningFromBeforeTheUpgradeExtendsEarlierHistory` for the remainder.

@@ -14,6 +14,9 @@ const (
 	// RetentionInheritanceKey never exists. From cluster version 6, each commit of SetRetention deletes it, and so makes
 	// nested retentions share their history.
 	RetentionInheritanceKey = retentionPrefix + "inherit"
+	// VersioningStartKey never exists. From cluster version 7, each put under VersioningRulePrefix deletes it, and so keeps
+	// a new versioning from extending the bucket's earlier history.
+	VersioningStartKey = retentionPrefix + "versioned"
 	// VersioningRulePrefix followed by "BUCKET/" is like RetentionRulePrefix, but a token for that bucket may write it.
 	VersioningRulePrefix = retentionPrefix + "versioning/"
 	// PurgePrefix followed by a prefix is a key that never exists. Its delete purges the history under that prefix.

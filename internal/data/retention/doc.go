@@ -12,6 +12,6 @@
 //   - An erasure has the version of its commit, and a Reader ignores those above its HistorySnapshot.
 //   - A Reader ignores the purges above its PurgeSnapshot. Their rows stay while the store's floor is below them.
 //   - The Table keeps each erasure, purge and removed retention while the read window or a pin has an earlier version.
-//   - A Horizon moves back only in an import (import.go). Rows may therefore be derived under a later Table than that of their commit.
+//   - A Horizon moves back only in an import (import.go) or by inheritance.go, and never past an erased row. Rows may therefore be derived under a later Table than that of their commit.
 //   - A row is erased only after the Horizon has passed it. A read checks the Horizon after it has read the rows.
 package retention

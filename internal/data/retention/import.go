@@ -67,6 +67,7 @@ func (t *Table) lowerHorizons(page *retentionpb.Archive) {
 			t.importInheritance(imported.prefix)
 		}
 		if own := t.rules.findRule(imported.prefix); own != nil && own.durationMs > 0 && imported.durationMs > 0 {
+			own.versioningStartTimeMs = imported.versioningStartTimeMs
 			if own.oldest, own.formerDurations = imported.oldest, imported.formerDurations; imported.versioningDurationMs > 0 {
 				own.versioningStartVersion = imported.versioningStartVersion
 			}

@@ -34,13 +34,22 @@ func (t *Table) findEnclosingDuration(prefix string) (durationMs uint64) {
 	return durationMs
 }
 
+// setAdministeredDuration sets field, the required or the inherited duration of r, in a commit at timeMs. That moves the horizon
+// of the history before the versioning, which formerDurations do not describe. So a running sweep then erases no row of r.
+func (r *rule) setAdministeredDuration(field *uint64, durationMs, timeMs uint64) {
+	if *field != durationMs && r.versioningStartTimeMs > r.oldest.TimeMs {
+		r.startTimeMs, r.updateTimeMs = timeMs, timeMs
+	}
+	*field = durationMs
+}
+
 // updateDurations follows a change of the rule of prefix by commit. Each rule precedes its enclosing ones, whose
 // history it takes over before the change can shorten it.
 func (t *Table) updateDurations(prefix string, commit Horizon, isInheriting bool) {
 	for _, nested := range slices.Backward(t.rules[t.rules.countRulesBelow(prefix):t.rules.countRulesBelow(keyspace.NewPrefixRange(prefix).End)]) {
 		isActive := nested.durationMs > 0 || nested.requiredDurationMs > 0 || nested.versioningDurationMs > 0
 		if isInheriting && isActive || nested.inheritedDurationMs > 0 {
-			nested.inheritedDurationMs = t.findEnclosingDuration(nested.prefix)
+			nested.setAdministeredDuration(&nested.inheritedDurationMs, t.findEnclosingDuration(nested.prefix), commit.TimeMs)
 		}
 		isNew := nested.durationMs == 0
 		if durationMs := nested.getLongestDuration(); durationMs != nested.durationMs {

@@ -1,6 +1,7 @@
 package retention
 
 import (
+	"cmp"
 	"errors"
 	"math"
 	"slices"
@@ -30,8 +31,9 @@ func (r Reader) RunQuery(keyRange keyspace.Range, query *retentionpb.Query) (res
 			result, err = r.listEvents(keyRange.Start, query.Through, max(int(kind.EventLimit), 1))
 		}
 	case *retentionpb.Query_ChangesAfter:
-		result, err = r.listChanges(keyRange, kind.ChangesAfter, query.Through)
-		if err == nil {
+		if query.FindsUnusedHorizon {
+			result, err = r.findUnusedHorizon(keyRange, kind.ChangesAfter, query.Through)
+		} else if result, err = r.listChanges(keyRange, kind.ChangesAfter, query.Through); err == nil {
 			err = r.addHeaders(result)
 		}
 	case *retentionpb.Query_ListsDeletes:
@@ -87,6 +89,35 @@ func (r Reader) listChanges(keyRange keyspace.Range, after, through keyspace.Ver
 		})
 		return endTimeMs, err
 	})
+}
+
+// findUnusedHorizon returns the first retained write of keyRange in (after, through], or else a horizon that none of those writes follows.
+// Its time is at least that of its version, since a sweep merges a purge into the retentions that have passed its time.
+func (r Reader) findUnusedHorizon(keyRange keyspace.Range, after, through keyspace.Version) (*retentionpb.Result, error) {
+	covered, err := r.Table.findCoverage(keyRange, r.NowMs)
+	if err != nil {
+		return nil, err
+	}
+	result, horizon, rowCount, currentKey := &retentionpb.Result{}, covered.Horizon, 0, ""
+	err = r.visitRows(store.RowSelection{Range: keyRange, After: min(max(after, covered.Version), through), Through: through}, func(key string, next *row) string {
+		if rowCount++; key != currentKey {
+			if currentKey = strings.Clone(key); rowCount > maxQueryRowCount {
+				result.NextStart = []byte(key)
+				return keyspace.MaxBound
+			}
+		}
+		if covered.retainsRow(next) {
+			result.Events = []*retentionpb.Event{next.buildEvent(currentKey)}
+			return keyspace.MaxBound
+		}
+		horizon.Version = max(horizon.Version, next.version)
+		return ""
+	})
+	// A sweep may have erased rows during the scan.
+	covered, coverageErr := r.Table.findCoverage(keyRange, r.NowMs)
+	horizon.raiseTo(covered.Horizon)
+	result.HorizonVersion, result.HorizonTimeMs = horizon.Version, horizon.TimeMs
+	return result, cmp.Or(err, coverageErr)
 }
 
 // listDeletes returns the delete of each key that is absent at through, if the object that it deleted, or an earlier one, is retained.

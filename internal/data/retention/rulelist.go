@@ -36,6 +36,8 @@ type rule struct {
 	// durationMs is the longest of these three.
 	requiredDurationMs, versioningDurationMs, inheritedDurationMs uint64
 	versioningStartVersion                                        keyspace.Version
+	// versioningStartTimeMs, unless it is 0, divides the history that versioningDurationMs applies to from the earlier one.
+	versioningStartTimeMs uint64
 	// formerDurations are merged into oldest once the jumps before their ends are known. The elements are immutable.
 	formerDurations []*retentionpb.FormerDuration
 	// sweepTimeMs is the time of this process's last sweep of the prefix, or 0.
@@ -94,11 +96,19 @@ func (r *rule) getHorizon(nowMs uint64, jumps historyJumps) Horizon {
 		horizon.TimeMs = max(horizon.TimeMs, jumps.SubtractDuration(former.EndTimeMs, former.DurationMs))
 	}
 	horizon.TimeMs = max(horizon.TimeMs, jumps.SubtractDuration(nowMs, r.durationMs))
+	if r.versioningStartTimeMs != 0 {
+		horizon.TimeMs = max(horizon.TimeMs, min(jumps.SubtractDuration(nowMs, r.getAdministeredDuration()), r.versioningStartTimeMs))
+	}
 	return horizon
 }
 
+// getAdministeredDuration returns the duration without that of the versioning.
+func (r *rule) getAdministeredDuration() uint64 {
+	return max(r.requiredDurationMs, r.inheritedDurationMs)
+}
+
 func (r *rule) getLongestDuration() uint64 {
-	return max(r.requiredDurationMs, r.versioningDurationMs, r.inheritedDurationMs)
+	return max(r.getAdministeredDuration(), r.versioningDurationMs)
 }
 
 func (r *rule) getRange() keyspace.Range { return keyspace.NewPrefixRange(r.prefix) }
@@ -108,6 +118,7 @@ func (r *rule) encodeRule() *retentionpb.Rule {
 		Prefix: r.prefix, DurationMs: r.durationMs, OldestVersion: r.oldest.Version, OldestTimeMs: r.oldest.TimeMs,
 		UpdateTimeMs: r.updateTimeMs, FormerDurations: slices.Clip(r.formerDurations), InheritedDurationMs: r.inheritedDurationMs,
 		RequiredDurationMs: r.requiredDurationMs, VersioningDurationMs: r.versioningDurationMs, VersioningStartVersion: r.versioningStartVersion,
+		VersioningStartTimeMs: r.versioningStartTimeMs,
 	}
 }
 
@@ -120,6 +131,7 @@ func decodeRules(messages []*retentionpb.Rule) (rules ruleList) {
 			prefix: strings.Clone(message.Prefix), durationMs: message.DurationMs, updateTimeMs: message.UpdateTimeMs, startTimeMs: message.UpdateTimeMs,
 			oldest: Horizon{Version: message.OldestVersion, TimeMs: message.OldestTimeMs}, formerDurations: message.FormerDurations, inheritedDurationMs: message.InheritedDurationMs,
 			requiredDurationMs: message.RequiredDurationMs, versioningDurationMs: message.VersioningDurationMs, versioningStartVersion: message.VersioningStartVersion,
+			versioningStartTimeMs: message.VersioningStartTimeMs,
 		})
 		rules[len(rules)-1].decodeFormerPurges(message.FormerPurges)
 		if message.VersioningDurationMs == 0 && message.InheritedDurationMs == 0 {

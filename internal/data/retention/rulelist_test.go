@@ -68,3 +68,24 @@ func TestTransferKeepsAHorizonThatALaterCommitHasInherited(t *testing.T) {
 		t.Fatalf("the history begins at version %d (error %v), expected 10", covered.Version, err)
 	}
 }
+
+func TestChangeOfARetentionStopsTheRunningSweepOfHistoryBeforeTheVersioning(t *testing.T) {
+	const sweepTimeMs = 500
+	earlier, versioned := row{version: 20, timeMs: 20}, row{version: 40, timeMs: 40}
+	for _, change := range []struct{ previousMs, nextMs uint64 }{{100, 1000}, {1000, 100}, {100, 100}} {
+		var table Table
+		versioning := newRuleMutation("b/", 10_000)
+		versioning.Key = keyspace.VersioningRulePrefix + "b/"
+		table.ApplyCommits([]object.Commit{
+			{Version: 10, TimeMs: 10, Mutations: []object.Mutation{newRuleMutation("b/", change.previousMs)}},
+			{Version: 30, TimeMs: 30, Mutations: []object.Mutation{{Key: keyspace.VersioningStartKey}, versioning}},
+			{Version: 600, TimeMs: 600, Mutations: []object.Mutation{newRuleMutation("b/", change.nextMs)}},
+		})
+		if isExpired := table.expireRow("b/a", &earlier, sweepTimeMs); isExpired != (change.previousMs == change.nextMs) {
+			t.Errorf("after the change %+v, the earlier row has isExpired=%t", change, isExpired)
+		}
+		if !table.expireRow("b/a", &earlier, 2000) || table.expireRow("b/a", &versioned, 2000) {
+			t.Errorf("after the change %+v, a later sweep does not erase exactly the earlier row", change)
+		}
+	}
+}

@@ -157,9 +157,13 @@ func (t *Table) applyMutation(mutation object.Mutation, source *object.Commit) {
 	t.hasRules.Store(true)
 	switch {
 	case isRequired:
-		changed.requiredDurationMs = durationMs
+		changed.setAdministeredDuration(&changed.requiredDurationMs, durationMs, commit.TimeMs)
 	case changed.versioningDurationMs == 0:
-		changed.versioningDurationMs, changed.versioningStartVersion = durationMs, commit.Version
+		changed.versioningDurationMs, changed.versioningStartVersion, changed.versioningStartTimeMs = durationMs, commit.Version, 0
+		// A restore imports that time with the horizons.
+		if durationMs > 0 && hasMutation(source, keyspace.VersioningStartKey) && !t.GetImport().GetIsInProgress() {
+			changed.versioningStartTimeMs = commit.TimeMs
+		}
 	default:
 		changed.versioningDurationMs = durationMs
 	}

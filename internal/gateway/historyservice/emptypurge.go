@@ -12,27 +12,38 @@ import (
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
+const maxEmptyPurgeAttemptCount = 3
+
 // commitEmptyPurge purges prefix only up to the horizon of its retention, if that has no write under prefix. The
 // states of the enclosing directories then stay readable. It returns 0 if prefix needs a whole purge.
 func (s *Service) commitEmptyPurge(ctx context.Context, prefix string, snapshot keyspace.Version) (keyspace.Version, error) {
 	if !s.hasRuleMarkers() {
 		return 0, nil
 	}
-	bound, err := s.findUnusedHorizon(ctx, prefix, snapshot)
-	if bound == nil {
-		return 0, err
-	}
 	key := keyspace.PurgePrefix + prefix
-	response, err := s.gateway.CommitPolicy(ctx, &quirev1.CommitRequest{
-		Snapshot: snapshot,
-		Reads:    []*quirev1.ReadDependency{{Target: &quirev1.ReadDependency_Key{Key: key}}, {Target: &quirev1.ReadDependency_Prefix{Prefix: prefix}}},
-		Writes:   []*quirev1.Write{newDelete(key), newDelete(keyspace.FormatPurgeBoundKey(bound.Version, bound.TimeMs)), newDelete(keyspace.RetentionChangeKey)},
-	})
-	return response.GetOutcome().GetVersion(), err
+	// An abort is no evidence of a write, since conflicts can be false. A repetition of this purge erases nothing.
+	for range maxEmptyPurgeAttemptCount {
+		bound, err := s.findUnusedHorizon(ctx, prefix, snapshot)
+		if bound == nil {
+			return 0, err
+		}
+		response, err := s.gateway.CommitPolicy(ctx, &quirev1.CommitRequest{
+			Snapshot: snapshot,
+			Reads:    []*quirev1.ReadDependency{{Target: &quirev1.ReadDependency_Key{Key: key}}, {Target: &quirev1.ReadDependency_Prefix{Prefix: prefix}}},
+			Writes:   []*quirev1.Write{newDelete(key), newDelete(keyspace.FormatPurgeBoundKey(bound.Version, bound.TimeMs)), newDelete(keyspace.RetentionChangeKey)},
+		})
+		if err != nil || response.Outcome.Committed {
+			return response.GetOutcome().GetVersion(), err
+		}
+		if snapshot, err = s.gateway.ChooseSnapshot(ctx, 0); err != nil {
+			return 0, err
+		}
+	}
+	return 0, errcode.New(errcode.Overloaded, "the purge of %q has conflicted %d times", prefix, maxEmptyPurgeAttemptCount)
 }
 
 // findUnusedHorizon returns the lowest version and the lowest time of the horizons of the retentions of prefix, which may
-// be those of two retentions. It returns nil if a key under prefix was written between that version and snapshot.
+// be those of two retentions, raised past the purged and expired writes. It returns nil if prefix has a retained write through snapshot.
 func (s *Service) findUnusedHorizon(ctx context.Context, prefix string, snapshot keyspace.Version) (oldest *retention.Horizon, err error) {
 	table, err := s.shards.ListRetentions(ctx, &retentionpb.RulesRequest{Prefix: prefix, Through: snapshot, Limit: uint32(len(prefix) + 1), IsCoveringOnly: true})
 	for _, rule := range table.GetRules() {
@@ -46,13 +57,19 @@ func (s *Service) findUnusedHorizon(ctx context.Context, prefix string, snapshot
 	if oldest == nil || table.Import.GetIsInProgress() || table.Import != nil && keyRange.Overlaps(keyspace.NewPrefixRange(keyspace.RestoreMarkerPrefix)) {
 		return nil, err
 	}
-	for {
-		result, err := s.queryChanges(ctx, keyRange, oldest.Version, snapshot)
+	for after := oldest.Version; ; {
+		query := newChangesQuery(keyRange, after, snapshot)
+		query.FindsUnusedHorizon = true
+		result, err := s.queryHistory(ctx, query)
 		if errcode.Has(err, errcode.SnapshotTooOld) || len(result.GetEvents()) > 0 {
 			return nil, nil
 		} else if err != nil {
 			return nil, err
-		} else if keyRange.Start = string(result.NextStart); keyRange.Start == "" {
+		}
+		if result.HorizonVersion > after {
+			oldest.Version, oldest.TimeMs = max(oldest.Version, result.HorizonVersion), max(oldest.TimeMs, result.HorizonTimeMs)
+		}
+		if keyRange.Start = string(result.NextStart); keyRange.Start == "" {
 			return oldest, nil
 		}
 	}

@@ -1,9 +1,11 @@
 package publicapi_test
 
 import (
+	"fmt"
 	"net/http"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
 )
@@ -18,5 +20,21 @@ func TestPurgeNeedsAFolderOrAFlag(t *testing.T) {
 			}
 			f.expectStatus(http.StatusOK, http.MethodPost, path, `{"prefix":"`+prefix+`","`+flagName+`":true}`, "Content-Type: application/json")
 		}
+	})
+}
+
+// The delete of an absent key conflicts with the purge, and is no write of the history.
+func TestConflictTurnsNoEmptyPurgeIntoAWholeOne(t *testing.T) {
+	runWithCluster(t, testcluster.Options{NodeCount: 1}, func(f *fixture) {
+		_, err := f.root.SetRetention(f.Context(), "acme/", time.Hour)
+		f.requireNoError(err)
+		put, err := f.root.Put(f.Context(), "acme/kept", nil)
+		f.requireNoError(err)
+		_, err = f.root.Delete(f.Context(), "acme/unused/absent")
+		f.requireNoError(err)
+		body := fmt.Sprintf(`{"prefix": "acme/unused/", "snapshot": %d}`, put.Version)
+		f.expectStatus(http.StatusOK, http.MethodPost, "/quire.v1.HistoryService/PurgeHistory", body, "Content-Type: application/json")
+		body = fmt.Sprintf(`{"snapshot": %d, "lists": [{"prefix": "acme/"}]}`, put.Version)
+		f.expectStatus(http.StatusOK, http.MethodPost, "/quire.v1.StoreService/Read", body, "Content-Type: application/json")
 	})
 }

@@ -23,6 +23,11 @@ type defect struct {
 
 var defects = []defect{
 	{
+		"sweep_under_changed_retention",
+		"data/retention/inheritance.go", "r.startTimeMs, r.updateTimeMs = timeMs, timeMs", "_ = timeMs",
+		"data/retention", "TestChangeOfARetentionStopsTheRunningSweep", `the earlier row has isExpired=true`,
+	},
+	{
 		"accept_forged_read_ticket",
 		"gateway/historyscope.go", "!slices.ContainsFunc(g.sealer.getKeys(), isSealedBy)", "slices.ContainsFunc([]sealKey{}, isSealedBy)",
 		"gateway/publicapi", "TestRawReadBelowAPurgeNeedsAnEarlierTicket", `expected 400`,

@@ -187,3 +187,66 @@ func TestPurgeOfAnUnwrittenPrefixLeavesTheHistoryOfALongerNestedRetention(t *tes
 		f.requireTree("t/legal/", version, tree{"t/legal/contract": "retained"})
 	})
 }
+
+func TestVersioningExtendsNoEarlierHistory(t *testing.T) {
+	for name, prefixesBefore := range map[string][]string{"retention after versioning": {""}, "retention before versioning": {"b/"}, "both": {"", "b/"}} {
+		t.Run(name, func(t *testing.T) {
+			runFixture(t, 1, func(f *fixture) {
+				earlierBody, versionedBody := f.generateBody(100_000), f.generateBody(100_000)
+				for _, prefix := range prefixesBefore {
+					f.setRetention(prefix, 10*time.Minute)
+				}
+				earlier := f.putText("b/a", earlierBody)
+				versioned := f.putText("b/a", versionedBody)
+				time.Sleep(time.Second)
+				f.enableVersioning("b/", 2*time.Hour)
+				f.putText("b/a", "current")
+				f.setRetention("b/", 10*time.Minute)
+				time.Sleep(5 * time.Minute)
+				// A longer retention still applies to the earlier history.
+				f.setRetention("b/", 20*time.Minute)
+				time.Sleep(12 * time.Minute)
+				f.cluster.CutPower(0)
+				f.cluster.Restart(0)
+				f.cluster.WaitUntilHealthy(time.Minute)
+				f.requireTree("b/", earlier, tree{"b/a": earlierBody})
+				time.Sleep(5 * time.Minute)
+				f.requireError(getError(f.readTree(f.client, "b/", earlier)), quire.ErrSnapshotTooOld, "")
+				f.waitUntilErased(40*time.Minute, earlierBody)
+				f.requireTree("b/", versioned, tree{"b/a": versionedBody})
+			})
+		})
+	}
+}
+
+func TestPurgeOfAPrefixWithoutARetainedWriteLeavesTheEnclosingHistory(t *testing.T) {
+	for name, prepare := range map[string]func(*fixture){
+		"within a purged one": func(f *fixture) { requireValue(f.client.Purge(f.Context(), "t/")) },
+		"purged before":       func(f *fixture) { requireValue(f.client.Purge(f.Context(), "t/old/")) },
+		"around a purged one": func(f *fixture) { requireValue(f.client.Purge(f.Context(), "t/old/deep/")) },
+		"expired":             func(*fixture) { time.Sleep(30*time.Minute + 10*time.Second) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			runFixture(t, 1, func(f *fixture) {
+				f.setRetention("t/", 30*time.Minute)
+				purged := f.putText("t/old/deep/a", "purged")
+				requireValue(f.client.Delete(f.Context(), "t/old/deep/a"))
+				outside := f.putText("t/kept/a", "first")
+				prepare(f)
+				version := f.putText("t/kept/a", "retained")
+				f.putText("t/kept/a", "new")
+				requireValue(f.client.Purge(f.Context(), "t/old/"))
+				// The second reads follow the sweeps, which may merge the purges into the retention.
+				for range 2 {
+					f.requireError(getError(f.readTree(f.client, "t/old/", purged)), quire.ErrSnapshotTooOld, "")
+					f.requireTree("t/", version, tree{"t/kept/a": "retained"})
+					if name != "within a purged one" {
+						f.requireTree("t/kept/", outside, tree{"t/kept/a": "first"})
+					}
+					f.passReadWindow()
+					time.Sleep(10 * time.Minute)
+				}
+			})
+		})
+	}
+}

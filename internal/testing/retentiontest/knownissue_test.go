@@ -28,35 +28,18 @@ func TestKnownIssuePurgeEndsAReadOfARetainedVersionBeforeTheUpgradeIsFinalized(t
 	})
 }
 
-// The object was replaced before the versioning of b/, so only the retentions of 5 minutes and of 1 minute apply to it.
-func TestKnownIssueRetentionOfAVersionedBucketKeepsEarlierHistoryForItsLifecycle(t *testing.T) {
+func TestKnownIssueVersioningFromBeforeTheUpgradeExtendsEarlierHistory(t *testing.T) {
 	knownissue.ExpectFailure(t, "expected its expiry after 5 minutes")
-	runFixture(t, 1, func(f *fixture) {
-		f.setRetention("", 5*time.Minute)
+	runFixtureOnRelease(t, 1, release.Support{Release: "0.6.0", Min: release.BaseClusterVersion, Max: release.ClusterVersion6}, func(f *fixture) {
+		f.setRetention("b/", 5*time.Minute)
 		version := f.putText("b/a", "replaced")
 		f.putText("b/a", "current")
 		time.Sleep(time.Second)
 		f.enableVersioning("b/", 24*time.Hour)
-		time.Sleep(time.Second)
-		f.setRetention("b/", time.Minute)
-		f.passReadWindow()
+		f.upgradeAndFinalize()
 		time.Sleep(10 * time.Minute)
 		if found, err := f.readTree(f.client, "b/", version); err == nil {
 			f.Fatalf("the version has the objects %q, expected its expiry after 5 minutes", found)
 		}
-	})
-}
-
-func TestKnownIssuePurgeOfAnUnwrittenPrefixInAPurgedOneEndsTheEnclosingHistory(t *testing.T) {
-	knownissue.ExpectFailure(t, `precedes the purge of prefix "t/legal/unused/"`)
-	runFixture(t, 1, func(f *fixture) {
-		f.setRetention("t/", time.Hour)
-		f.putText("t/legal/a", "purged")
-		requireValue(f.client.Purge(f.Context(), "t/legal/"))
-		version := f.putText("t/legal/a", "retained")
-		f.putText("t/legal/a", "new")
-		requireValue(f.client.Purge(f.Context(), "t/legal/unused/"))
-		f.passReadWindow()
-		f.requireTree("t/", version, tree{"t/legal/a": "retained"})
 	})
 }

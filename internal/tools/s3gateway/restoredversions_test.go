@@ -1,9 +1,11 @@
 package s3gateway
 
 import (
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -105,5 +107,30 @@ func TestVersionOfAPrefixRestoreKeepsItsIDAfterAPurge(t *testing.T) {
 				f.Errorf("%s has the id %q, expected %q", path, id, expectedID)
 			}
 		}
+	})
+}
+
+func TestRestoreKeepsTheStartOfTheVersioning(t *testing.T) {
+	runWithClockFixture(t, func(f *clockFixture) {
+		sendRequest := f.connectCaller()
+		f.requireSuccess(f.client.SetRetention(f.Context(), "acme/", 5*time.Minute))
+		sendRequest("PUT /acme", "", "200")
+		sendRequest("PUT /acme/key", "earlier", "200")
+		earlier := f.statObject("acme/key").Version
+		sendRequest("PUT /acme/key", "null", "200")
+		time.Sleep(time.Second)
+		sendRequest("PUT /acme?versioning", formatVersioning("Enabled"), "200")
+		sendRequest("PUT /acme/key", "current", "200")
+
+		restored := f.restoreIntoNewCluster()
+		readEarlier := func() error {
+			_, err := restored.client.ReadAt(f.Context(), earlier, quire.Reads{Stats: []string{"acme/key"}})
+			return err
+		}
+		f.requireSuccess(nil, readEarlier())
+		if time.Sleep(10 * time.Minute); !errors.Is(readEarlier(), quire.ErrSnapshotTooOld) {
+			f.Errorf("the read before the versioning has the error %v, expected snapshot_too_old", readEarlier())
+		}
+		restored.connectCaller()("GET /acme/key?versionId=null", "", "200 null")
 	})
 }

@@ -320,6 +320,9 @@ type Rule struct {
 	VersioningStartVersion uint64 `protobuf:"varint,9,opt,name=versioning_start_version,json=versioningStartVersion,proto3" json:"versioning_start_version,omitempty"`
 	// That of an enclosing retention, which duration_ms includes too. It requires cluster version 6.
 	InheritedDurationMs uint64 `protobuf:"varint,10,opt,name=inherited_duration_ms,json=inheritedDurationMs,proto3" json:"inherited_duration_ms,omitempty"`
+	// The time of the commit that began the versioning, or 0 if that preceded cluster version 7. Earlier history lasts only
+	// for the required and the inherited duration.
+	VersioningStartTimeMs uint64 `protobuf:"varint,11,opt,name=versioning_start_time_ms,json=versioningStartTimeMs,proto3" json:"versioning_start_time_ms,omitempty"`
 	// Only for a purge in a Table. Release 0.5.0 has none.
 	FormerPurges  *FormerPurges `protobuf:"bytes,20,opt,name=former_purges,json=formerPurges,proto3" json:"former_purges,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -422,6 +425,13 @@ func (x *Rule) GetVersioningStartVersion() uint64 {
 func (x *Rule) GetInheritedDurationMs() uint64 {
 	if x != nil {
 		return x.InheritedDurationMs
+	}
+	return 0
+}
+
+func (x *Rule) GetVersioningStartTimeMs() uint64 {
+	if x != nil {
+		return x.VersioningStartTimeMs
 	}
 	return 0
 }
@@ -697,6 +707,8 @@ type Query struct {
 	HistorySnapshot uint64 `protobuf:"varint,16,opt,name=history_snapshot,json=historySnapshot,proto3" json:"history_snapshot,omitempty"`
 	// The replica first applies this commit too, so that it knows the purges through it. Release 0.6.0 ignores it.
 	PurgeVersion uint64 `protobuf:"varint,17,opt,name=purge_version,json=purgeVersion,proto3" json:"purge_version,omitempty"`
+	// With changes_after: the result has only the first retained write, or else a horizon. Release 0.6.0 ignores it.
+	FindsUnusedHorizon bool `protobuf:"varint,18,opt,name=finds_unused_horizon,json=findsUnusedHorizon,proto3" json:"finds_unused_horizon,omitempty"`
 	// Types that are valid to be assigned to Kind:
 	//
 	//	*Query_EventLimit
@@ -767,6 +779,13 @@ func (x *Query) GetPurgeVersion() uint64 {
 		return x.PurgeVersion
 	}
 	return 0
+}
+
+func (x *Query) GetFindsUnusedHorizon() bool {
+	if x != nil {
+		return x.FindsUnusedHorizon
+	}
+	return false
 }
 
 func (x *Query) GetKind() isQuery_Kind {
@@ -1035,10 +1054,13 @@ type Result struct {
 	// For version_scan: the start_version of the next page. For write_scan: its start_after.
 	Version uint64 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
 	// If not empty, the result covers only the keys below it.
-	NextStart     []byte   `protobuf:"bytes,3,opt,name=next_start,json=nextStart,proto3" json:"next_start,omitempty"`
-	Archive       *Archive `protobuf:"bytes,4,opt,name=archive,proto3" json:"archive,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NextStart []byte   `protobuf:"bytes,3,opt,name=next_start,json=nextStart,proto3" json:"next_start,omitempty"`
+	Archive   *Archive `protobuf:"bytes,4,opt,name=archive,proto3" json:"archive,omitempty"`
+	// For finds_unused_horizon: no key was written after both this version and changes_after, and no earlier state of the range is readable.
+	HorizonVersion uint64 `protobuf:"varint,5,opt,name=horizon_version,json=horizonVersion,proto3" json:"horizon_version,omitempty"`
+	HorizonTimeMs  uint64 `protobuf:"varint,6,opt,name=horizon_time_ms,json=horizonTimeMs,proto3" json:"horizon_time_ms,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Result) Reset() {
@@ -1097,6 +1119,20 @@ func (x *Result) GetArchive() *Archive {
 		return x.Archive
 	}
 	return nil
+}
+
+func (x *Result) GetHorizonVersion() uint64 {
+	if x != nil {
+		return x.HorizonVersion
+	}
+	return 0
+}
+
+func (x *Result) GetHorizonTimeMs() uint64 {
+	if x != nil {
+		return x.HorizonTimeMs
+	}
+	return 0
 }
 
 // RulesRequest selects the retentions that apply to any key under a prefix.
@@ -1535,7 +1571,7 @@ const file_internal_data_retention_retentionpb_retention_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12$\n" +
 	"\x0ecommit_time_ms\x18\x03 \x01(\x04R\fcommitTimeMs\x12%\n" +
-	"\x0ecommit_version\x18\x04 \x01(\x04R\rcommitVersion\"\xaa\x04\n" +
+	"\x0ecommit_version\x18\x04 \x01(\x04R\rcommitVersion\"\xe3\x04\n" +
 	"\x04Rule\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x1f\n" +
 	"\vduration_ms\x18\x02 \x01(\x04R\n" +
@@ -1548,7 +1584,8 @@ const file_internal_data_retention_retentionpb_retention_proto_rawDesc = "" +
 	"\x16versioning_duration_ms\x18\b \x01(\x04R\x14versioningDurationMs\x128\n" +
 	"\x18versioning_start_version\x18\t \x01(\x04R\x16versioningStartVersion\x122\n" +
 	"\x15inherited_duration_ms\x18\n" +
-	" \x01(\x04R\x13inheritedDurationMs\x12K\n" +
+	" \x01(\x04R\x13inheritedDurationMs\x127\n" +
+	"\x18versioning_start_time_ms\x18\v \x01(\x04R\x15versioningStartTimeMs\x12K\n" +
 	"\rformer_purges\x18\x14 \x01(\v2&.quire.internal.retention.FormerPurgesR\fformerPurges\"f\n" +
 	"\fFormerPurges\x12\x1a\n" +
 	"\bversions\x18\x01 \x03(\x04R\bversions\x12\x19\n" +
@@ -1574,12 +1611,13 @@ const file_internal_data_retention_retentionpb_retention_proto_rawDesc = "" +
 	"\tis_erased\x18\x0f \x01(\bR\bisErased\x12\x1f\n" +
 	"\vwas_visible\x18\x11 \x01(\bR\n" +
 	"wasVisible\x12!\n" +
-	"\flast_version\x18\x0e \x01(\x04R\vlastVersion\"\x86\x04\n" +
+	"\flast_version\x18\x0e \x01(\x04R\vlastVersion\"\xb8\x04\n" +
 	"\x05Query\x127\n" +
 	"\x05range\x18\x01 \x01(\v2!.quire.internal.topology.KeyRangeR\x05range\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x04R\athrough\x12)\n" +
 	"\x10history_snapshot\x18\x10 \x01(\x04R\x0fhistorySnapshot\x12#\n" +
-	"\rpurge_version\x18\x11 \x01(\x04R\fpurgeVersion\x12!\n" +
+	"\rpurge_version\x18\x11 \x01(\x04R\fpurgeVersion\x120\n" +
+	"\x14finds_unused_horizon\x18\x12 \x01(\bR\x12findsUnusedHorizon\x12!\n" +
 	"\vevent_limit\x18\x03 \x01(\rH\x00R\n" +
 	"eventLimit\x12%\n" +
 	"\rchanges_after\x18\x04 \x01(\x04H\x00R\fchangesAfter\x12(\n" +
@@ -1600,13 +1638,15 @@ const file_internal_data_retention_retentionpb_retention_proto_rawDesc = "" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x1c\n" +
 	"\tdelimiter\x18\x02 \x01(\tR\tdelimiter\x12#\n" +
 	"\rstart_version\x18\x03 \x01(\x04R\fstartVersion\x12\x14\n" +
-	"\x05limit\x18\x04 \x01(\rR\x05limit\"\xb7\x01\n" +
+	"\x05limit\x18\x04 \x01(\rR\x05limit\"\x88\x02\n" +
 	"\x06Result\x127\n" +
 	"\x06events\x18\x01 \x03(\v2\x1f.quire.internal.retention.EventR\x06events\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1d\n" +
 	"\n" +
 	"next_start\x18\x03 \x01(\fR\tnextStart\x12;\n" +
-	"\aarchive\x18\x04 \x01(\v2!.quire.internal.retention.ArchiveR\aarchive\"\xe9\x01\n" +
+	"\aarchive\x18\x04 \x01(\v2!.quire.internal.retention.ArchiveR\aarchive\x12'\n" +
+	"\x0fhorizon_version\x18\x05 \x01(\x04R\x0ehorizonVersion\x12&\n" +
+	"\x0fhorizon_time_ms\x18\x06 \x01(\x04R\rhorizonTimeMs\"\xe9\x01\n" +
 	"\fRulesRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x04R\athrough\x12\x14\n" +

@@ -139,6 +139,7 @@ func (m *Rule) CloneVT() *Rule {
 	r.VersioningDurationMs = m.VersioningDurationMs
 	r.VersioningStartVersion = m.VersioningStartVersion
 	r.InheritedDurationMs = m.InheritedDurationMs
+	r.VersioningStartTimeMs = m.VersioningStartTimeMs
 	r.FormerPurges = m.FormerPurges.CloneVT()
 	if rhs := m.FormerDurations; rhs != nil {
 		tmpContainer := make([]*FormerDuration, len(rhs))
@@ -243,6 +244,7 @@ func (m *Query) CloneVT() *Query {
 	r.Through = m.Through
 	r.HistorySnapshot = m.HistorySnapshot
 	r.PurgeVersion = m.PurgeVersion
+	r.FindsUnusedHorizon = m.FindsUnusedHorizon
 	if rhs := m.Range; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *topologypb.KeyRange }); ok {
 			r.Range = vtpb.CloneVT()
@@ -374,6 +376,8 @@ func (m *Result) CloneVT() *Result {
 	r := new(Result)
 	r.Version = m.Version
 	r.Archive = m.Archive.CloneVT()
+	r.HorizonVersion = m.HorizonVersion
+	r.HorizonTimeMs = m.HorizonTimeMs
 	if rhs := m.Events; rhs != nil {
 		tmpContainer := make([]*Event, len(rhs))
 		for k, v := range rhs {
@@ -877,6 +881,11 @@ func (m *Rule) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa2
 	}
+	if m.VersioningStartTimeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.VersioningStartTimeMs))
+		i--
+		dAtA[i] = 0x58
+	}
 	if m.InheritedDurationMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.InheritedDurationMs))
 		i--
@@ -1227,6 +1236,18 @@ func (m *Query) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.FindsUnusedHorizon {
+		i--
+		if m.FindsUnusedHorizon {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.PurgeVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PurgeVersion))
 		i--
@@ -1515,6 +1536,16 @@ func (m *Result) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HorizonTimeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HorizonTimeMs))
+		i--
+		dAtA[i] = 0x30
+	}
+	if m.HorizonVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HorizonVersion))
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.Archive != nil {
 		size, err := m.Archive.MarshalToSizedBufferVT(dAtA[:i])
@@ -2145,6 +2176,9 @@ func (m *Rule) SizeVT() (n int) {
 	if m.InheritedDurationMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.InheritedDurationMs))
 	}
+	if m.VersioningStartTimeMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.VersioningStartTimeMs))
+	}
 	if m.FormerPurges != nil {
 		l = m.FormerPurges.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -2273,6 +2307,9 @@ func (m *Query) SizeVT() (n int) {
 	}
 	if m.PurgeVersion != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.PurgeVersion))
+	}
+	if m.FindsUnusedHorizon {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2416,6 +2453,12 @@ func (m *Result) SizeVT() (n int) {
 	if m.Archive != nil {
 		l = m.Archive.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.HorizonVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.HorizonVersion))
+	}
+	if m.HorizonTimeMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.HorizonTimeMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3531,6 +3574,25 @@ func (m *Rule) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VersioningStartTimeMs", wireType)
+			}
+			m.VersioningStartTimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.VersioningStartTimeMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field FormerPurges", wireType)
@@ -4551,6 +4613,26 @@ func (m *Query) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FindsUnusedHorizon", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FindsUnusedHorizon = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5018,6 +5100,44 @@ func (m *Result) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HorizonVersion", wireType)
+			}
+			m.HorizonVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HorizonVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HorizonTimeMs", wireType)
+			}
+			m.HorizonTimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HorizonTimeMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7005,6 +7125,25 @@ func (m *Rule) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field VersioningStartTimeMs", wireType)
+			}
+			m.VersioningStartTimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.VersioningStartTimeMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field FormerPurges", wireType)
@@ -8034,6 +8173,26 @@ func (m *Query) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FindsUnusedHorizon", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.FindsUnusedHorizon = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8510,6 +8669,44 @@ func (m *Result) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HorizonVersion", wireType)
+			}
+			m.HorizonVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HorizonVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HorizonTimeMs", wireType)
+			}
+			m.HorizonTimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HorizonTimeMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
