@@ -81,6 +81,7 @@ func parseSettings(arguments []string) (*settings, error) {
 	flags.IntVar(&s.objectCount, "objects", 500_000, "objects of 256 bytes in the namespace")
 	flags.StringVar(&s.load.Mix, "mix", s.load.Mix, "transactions or peak")
 	flags.Float64Var(&s.load.Rate, "rate", 0, "folder transactions per second (default: 70% of the measured capacity)")
+	flags.Float64Var(&s.load.Skew.FolderRateCap, "folder-rate-cap", s.load.Skew.FolderRateCap, "transactions per second on one folder; a delay above its inverse saturates the folder")
 	flags.DurationVar(&s.load.Duration, "capacity-duration", 3*time.Minute, "time for which the capacity must be sustained")
 	flags.DurationVar(&s.longAbsence, "long-absence", longAbsence, "absence in the scenario of that name")
 	flags.DurationVar(&s.load.LatencyLimit, "latency-limit", s.load.LatencyLimit, "p99 up to which a rate is sustained, and normal after an overload")

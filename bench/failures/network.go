@@ -26,6 +26,7 @@ const (
 	// The routing tables of the faults. A table that delays packets has a device of its own.
 	addedDelayTable, linkDelayTable, isolationTable = 100, 101, 102
 	// The rules of the faults have priorities below 20, or 40. Only the former precede the traffic to the generator.
+	// They match only TCP, because the router would otherwise stop answering ARP requests.
 	routerCommands = `link set lo up
 address add ` + routerAddress + `/32 dev lo
 rule add priority 20 lookup local
@@ -50,7 +51,8 @@ func startRouter(linkDelay time.Duration) error {
 	if addresses, err := net.InterfaceAddrs(); err != nil || len(addresses) > 0 {
 		return errors.Join(fmt.Errorf("the network namespace has addresses %v, expected none; use scripts/benchmark-failover.sh", addresses), err)
 	}
-	for name, value := range map[string]string{"ip_forward": "1", "conf/all/rp_filter": "0", "conf/default/rp_filter": "0"} {
+	// With ip_early_demux, the kernel drops a packet for the generator instead of forwarding it to a delaying device.
+	for name, value := range map[string]string{"ip_forward": "1", "ip_early_demux": "0", "conf/all/rp_filter": "0", "conf/default/rp_filter": "0"} {
 		if err := os.WriteFile("/proc/sys/net/ipv4/"+name, []byte(value), 0); err != nil {
 			return err
 		}
@@ -126,7 +128,7 @@ func addRules(rules ...string) (deleteRules func() error, err error) {
 func delayHosts(nodes []*server, table int) (endFault func() error, err error) {
 	var rules []string
 	for _, node := range nodes {
-		rules = append(rules, fmt.Sprintf("priority 15 iif host%d lookup %d", node.index, table))
+		rules = append(rules, fmt.Sprintf("priority 15 iif host%d ipproto tcp lookup %d", node.index, table))
 	}
 	return addRules(rules...)
 }
@@ -138,7 +140,7 @@ func isolateHosts(nodes []*server) (endFault func() error, err error) {
 	for _, node := range nodes {
 		address := getHostAddress(node.index)
 		routes += fmt.Sprintf("\nroute add %s dev host%d table %d", address, node.index, isolationTable)
-		rules = append(rules, fmt.Sprintf("priority 10 iif host%d lookup %d", node.index, isolationTable), fmt.Sprintf("priority 40 to %s blackhole", address))
+		rules = append(rules, fmt.Sprintf("priority 10 iif host%d ipproto tcp lookup %d", node.index, isolationTable), fmt.Sprintf("priority 40 to %s blackhole", address))
 	}
 	if err := runIPCommands("%s", routes); err != nil {
 		return nil, err
