@@ -26,7 +26,7 @@ func (c *Client) chooseDeferredMembers(group *topologypb.BlobGroup, now time.Tim
 	members = make([]topology.NodeID, 0, len(group.Members))
 	var avoided []topology.NodeID
 	for _, id := range group.Members {
-		if c.isWritable(lane, id, disk.SpaceExhausted, now) {
+		if c.getMemberFitness(lane, id, disk.SpaceExhausted, now) == fitnessFast {
 			members = append(members, id)
 		} else {
 			avoided = append(avoided, id)

@@ -43,8 +43,9 @@ type memberState struct {
 	overdueCount int
 	// stragglerBytes is the memory of the running calls that no write waits for any more.
 	stragglerBytes int
-	avoidUntil     time.Time
-	meanLatency    time.Duration
+	// avoidUntil follows a failure, and slowUntil a high meanLatency.
+	avoidUntil, slowUntil time.Time
+	meanLatency           time.Duration
 	// overtakenAt is the last time that a deferred call completed a quorum before this member had answered.
 	overtakenAt time.Time
 }
@@ -93,11 +94,29 @@ func (l *writeLane) hasReachedStragglerLimit(member *memberState) bool {
 	return member.stragglerBytes >= l.maxStragglerBytes
 }
 
-func (l *writeLane) isResponsive(id topology.NodeID, now time.Time) bool {
+// fitness orders members, and groups by the worst member that their write quorum needs. Only the last value excludes a
+// group. Without a zone every write needs all members of a spare group, and must then wait for a slow one.
+type fitness int
+
+const (
+	fitnessFast fitness = iota
+	fitnessSlow
+	fitnessOverdue
+	fitnessUnusable
+)
+
+func (l *writeLane) getFitness(id topology.NodeID, now time.Time) fitness {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	member := l.getMember(id)
-	return member.overdueCount == 0 && !l.hasReachedStragglerLimit(member) && !now.Before(member.avoidUntil)
+	switch member := l.getMember(id); {
+	case l.hasReachedStragglerLimit(member) || now.Before(member.avoidUntil):
+		return fitnessUnusable
+	case member.overdueCount > 0:
+		return fitnessOverdue
+	case now.Before(member.slowUntil):
+		return fitnessSlow
+	}
+	return fitnessFast
 }
 
 // recordCallLatency makes writes avoid member if it is much slower than the others. The caller holds
@@ -114,7 +133,7 @@ func (l *writeLane) recordCallLatency(member *memberState, latency time.Duration
 	// The sample is capped, so that it takes several slow calls.
 	limit := slowMemberFactor*l.medianCallLatency + slowMemberMargin
 	if member.meanLatency += (min(latency, 2*limit) - member.meanLatency) / 8; member.meanLatency > limit {
-		member.avoidUntil, member.meanLatency = time.Now().Add(failurePenalty), limit
+		member.slowUntil, member.meanLatency = time.Now().Add(failurePenalty), limit
 	}
 }
 
@@ -142,16 +161,34 @@ func (c *Client) getGroupChoices() *groupChoices {
 	return choices
 }
 
-// isWritable reports whether member answers on lane, and its disk is below refusingLevel.
-func (c *Client) isWritable(lane *writeLane, member topology.NodeID, refusingLevel disk.SpaceLevel, now time.Time) bool {
-	return lane.isResponsive(member, now) && c.env.View.GetState().FullNodes[member] < refusingLevel &&
-		(member == c.env.NodeID || c.env.Peers.IsHealthy(member))
+// getMemberFitness counts a member as unusable if it is unhealthy, or its disk has reached refusingLevel.
+func (c *Client) getMemberFitness(lane *writeLane, member topology.NodeID, refusingLevel disk.SpaceLevel, now time.Time) fitness {
+	if c.env.View.GetState().FullNodes[member] >= refusingLevel || member != c.env.NodeID && !c.env.Peers.IsHealthy(member) {
+		return fitnessUnusable
+	}
+	return lane.getFitness(member, now)
 }
 
-// chooseGroup returns a random writable group outside excludedIDs with as few unhealthy members as it
-// can find, and whether the healthy ones make a write quorum. It returns nil if there is no group.
+// assessGroup also returns the number of fast members of group.
+func (c *Client) assessGroup(lane *writeLane, group *topologypb.BlobGroup, refusingLevel disk.SpaceLevel, now time.Time) (result fitness, fastCount int) {
+	var counts [fitnessUnusable + 1]int
+	var required fitness
+	for _, member := range group.Members {
+		own := c.getMemberFitness(lane, member, refusingLevel, now)
+		if counts[own]++; member == group.RequiredMember {
+			required = own
+		}
+	}
+	for total := counts[fitnessFast]; total < int(group.WriteQuorum) && result < fitnessUnusable; total += counts[result] {
+		result++
+	}
+	return max(result, required), counts[fitnessFast]
+}
+
+// chooseGroup returns a random writable group outside excludedIDs with the best fitness, and as many fast members as it
+// can find. It returns nil if there is no group.
 // A batch may use the reserved space, and a small one prefers local groups and bundle groups.
-func (c *Client) chooseGroup(lane *writeLane, isBatch bool, excludedIDs []uint64) (best *topologypb.BlobGroup, hasQuorum bool) {
+func (c *Client) chooseGroup(lane *writeLane, isBatch bool, excludedIDs []uint64) (best *topologypb.BlobGroup, bestFitness fitness) {
 	choices, now := c.getGroupChoices(), time.Now()
 	candidateLists := [4][]*topologypb.BlobGroup{2: choices.regular, 3: choices.spare}
 	if isBatch && lane == &c.bundleLane {
@@ -163,7 +200,7 @@ func (c *Client) chooseGroup(lane *writeLane, isBatch bool, excludedIDs []uint64
 	}
 	bestSlack := 0
 	for listIndex, groups := range candidateLists {
-		if listIndex == 2 && best.GetIsForBundles() && bestSlack >= 0 && len(best.Members) > int(best.WriteQuorum) {
+		if listIndex == 2 && best.GetIsForBundles() && bestFitness == fitnessFast && len(best.Members) > int(best.WriteQuorum) {
 			// The spare member covers a slow one. Storage nodes have smaller machines and busier disks.
 			break
 		}
@@ -178,21 +215,14 @@ func (c *Client) chooseGroup(lane *writeLane, isBatch bool, excludedIDs []uint64
 			if slices.Contains(excludedIDs, group.Id) {
 				continue
 			}
-			healthyCount := 0
-			for _, member := range group.Members {
-				if c.isWritable(lane, member, refusingLevel, now) {
-					healthyCount++
-				} else if member == group.RequiredMember {
-					healthyCount -= len(group.Members)
-				}
+			own, fastCount := c.assessGroup(lane, group, refusingLevel, now)
+			if fastCount == len(group.Members) && !slices.ContainsFunc(group.Members, c.env.View.GetState().IsSlow) {
+				return group, fitnessFast
 			}
-			if healthyCount == len(group.Members) && !slices.ContainsFunc(group.Members, c.env.View.GetState().IsSlow) {
-				return group, true
-			}
-			if slack := healthyCount - int(group.WriteQuorum); best == nil || slack > bestSlack {
-				best, bestSlack = group, slack
+			if slack := fastCount - int(group.WriteQuorum); best == nil || own < bestFitness || own == bestFitness && slack > bestSlack {
+				best, bestFitness, bestSlack = group, own, slack
 			}
 		}
 	}
-	return best, best != nil && bestSlack >= 0
+	return best, bestFitness
 }

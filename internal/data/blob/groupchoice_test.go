@@ -18,11 +18,11 @@ func TestOnlyAPersistentlySlowMemberIsAvoided(t *testing.T) {
 		}
 		lane.recordCallLatency(lane.getMember(1), time.Second)
 		for id, expected := range map[topology.NodeID]bool{1: true, 2: true, 3: false} {
-			if isResponsive := lane.isResponsive(id, time.Now()); isResponsive != expected {
+			if isResponsive := lane.getFitness(id, time.Now()) == fitnessFast; isResponsive != expected {
 				t.Errorf("isResponsive of member %d is %v, expected %v", id, isResponsive, expected)
 			}
 		}
-		if !lane.isResponsive(3, time.Now().Add(failurePenalty)) {
+		if lane.getFitness(3, time.Now().Add(failurePenalty)) != fitnessFast {
 			t.Error("the slow member is still avoided after failurePenalty")
 		}
 	})

@@ -162,8 +162,9 @@ func (w *write) chooseGroup(mayUseAnyGroup bool) *topologypb.BlobGroup {
 	if len(w.runningIDs) >= maxRunningAttempts {
 		return nil
 	}
-	group, hasQuorum := w.client.chooseGroup(w.lane, w.kind == blobpb.Kind_KIND_BATCH, slices.Concat(w.runningIDs, w.failedIDs))
-	if !hasQuorum && !mayUseAnyGroup {
+	group, groupFitness := w.client.chooseGroup(w.lane, w.kind == blobpb.Kind_KIND_BATCH, slices.Concat(w.runningIDs, w.failedIDs))
+	// A hedge is of no use where other writes are overdue too.
+	if !mayUseAnyGroup && (groupFitness == fitnessUnusable || groupFitness == fitnessOverdue && len(w.runningIDs) > 0) {
 		return nil
 	}
 	return group
