@@ -397,12 +397,3 @@ func TestOneOtherMemberReplacesCommitGatewaysInAMinority(t *testing.T) {
 		}
 	})
 }
-
-func TestRestoreIntoAnEarlierReleaseIsRefused(t *testing.T) {
-	// The mock, like release 0.3.0, reports no read window.
-	runWithMock(t, func(t *testing.T, _ *mockCluster, client *quire.Client) {
-		if _, err := client.BeginRestore(t.Context(), 2, true); err == nil || !strings.Contains(err.Error(), "0.3.0 or earlier") {
-			t.Errorf("BeginRestore returned %v, expected a refusal that names the release", err)
-		}
-	})
-}

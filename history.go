@@ -53,10 +53,6 @@ func (c *Client) BeginHistory(ctx context.Context, foreignVersion Version, optio
 // BeginRestore is BeginHistory that keeps resends from committing again: chosen ids and idempotency keys without a
 // decision get ErrUnavailable until FinishOutcomeImport. Unless the copy hasOutcomes, no page is accepted.
 func (c *Client) BeginRestore(ctx context.Context, foreignVersion Version, hasOutcomes bool, options ...RetentionOption) (Version, error) {
-	// A node that reports no read window would also ignore this call's fields, and could not finish the import.
-	if c.router.ReadWindowMs.Load() == 0 {
-		return 0, newError(CodeInvalidArgument, "the cluster runs release 0.3.0 or earlier; upgrade it, or restore with the programs of its release")
-	}
 	return c.beginHistory(ctx, &quirev1.BeginHistoryRequest{ForeignVersion: foreignVersion, AwaitsOutcomes: hasOutcomes, LacksOutcomes: !hasOutcomes}, options)
 }
 

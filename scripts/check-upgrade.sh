@@ -5,7 +5,7 @@
 #
 #   scripts/check-upgrade.sh [-base-port 13000] [-rounds 1] [-kills 10] [-parallel 8] [-run /0.4.0/roles/killed | -run Rolling]
 #
-# RELEASES="0.5.0 0.6.0" builds only those releases. It uses 400 loopback ports. A failed scenario keeps its data and logs in $TMPDIR.
+# RELEASES="0.5.0 0.6.0" builds only those releases. It uses 405 loopback ports. A failed scenario keeps its data and logs in $TMPDIR.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 releases=(0.1.0:bf1b16ee 0.2.0:45e97a07 0.3.0:9ae74996 0.4.0:f424fbf4 0.5.0:6a3ca9fc 0.6.0:a230f4fd)

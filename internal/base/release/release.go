@@ -4,11 +4,11 @@
 //   - A node writes nothing that a reader at the cluster version of its map would misread.
 //   - The map's cluster version rises only after every member has durably recorded that its data
 //     directory requires that version. It never falls.
-//   - Two nodes connect only if their Support ranges overlap.
+//   - Two nodes connect only if their Support ranges overlap, and their releases are equal or adjacent. So a
+//     node opens the data of an older release than it serves with.
 //
 // To change a format incompatibly, add a constant below, move latestClusterVersion to it, and make the
-// writer test topology.GetClusterVersion. A release keeps the latest cluster version of its predecessor
-// as oldestClusterVersion. See journal/cluster-version.md.
+// writer test topology.GetClusterVersion. Each release adds one cluster version. See journal/cluster-version.md.
 package release
 
 import (
@@ -57,7 +57,7 @@ func GetSupport() Support {
 // MismatchAdvice ends the message of a MismatchError, and identifies it in a node's reply.
 const MismatchAdvice = "restart it on the newer release, with its data directory unchanged"
 
-// MismatchError reports two nodes that have no cluster version in common.
+// MismatchError reports two nodes that cannot serve together.
 type MismatchError struct {
 	PeerName  string
 	Own, Peer Support
@@ -65,7 +65,7 @@ type MismatchError struct {
 
 // CheckPeer returns a *MismatchError unless a node with s can serve with the node peerName.
 func (s Support) CheckPeer(peerName string, peer Support) error {
-	if max(s.Min, peer.Min) <= min(s.Max, peer.Max) {
+	if max(s.Min, peer.Min, max(s.Max, peer.Max)-1) <= min(s.Max, peer.Max) {
 		return nil
 	}
 	return &MismatchError{PeerName: peerName, Own: s, Peer: peer}
@@ -75,6 +75,10 @@ func (e *MismatchError) Error() string {
 	olderName, older, newer := e.PeerName, e.Peer, e.Own
 	if e.Own.Max < e.Peer.Max {
 		olderName, older, newer = "this node", e.Own, e.Peer
+	}
+	if older.Max >= newer.Min {
+		return fmt.Sprintf("%s runs release %s, which cannot serve with release %s; upgrade all nodes to the release in between first, or %s",
+			olderName, older.Release, newer.Release, MismatchAdvice)
 	}
 	return fmt.Sprintf("%s runs release %s, which cannot serve with release %s at cluster version %d; %s",
 		olderName, older.Release, newer.Release, newer.Min, MismatchAdvice)

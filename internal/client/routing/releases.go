@@ -1,6 +1,7 @@
 package routing
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -39,13 +40,15 @@ func (r *Router) CheckReleases() error {
 	gateways := r.list.Load().all
 	var newest release.Support
 	for _, gateway := range gateways {
-		if support := gateway.peer.GetSupport(); support.Min > newest.Min {
+		if support := gateway.peer.GetSupport(); cmp.Or(cmp.Compare(support.Max, newest.Max), cmp.Compare(support.Min, newest.Min)) > 0 {
 			newest = support
 		}
 	}
 	for _, gateway := range gateways {
-		if support := gateway.peer.GetSupport(); support.Max != 0 && support.Max < newest.Min {
-			return newest.CheckPeer("the node at "+gateway.address, support)
+		if support := gateway.peer.GetSupport(); support.Max != 0 {
+			if mismatch := newest.CheckPeer("the node at "+gateway.address, support); mismatch != nil {
+				return mismatch
+			}
 		}
 	}
 	return nil

@@ -113,7 +113,6 @@ func Start(config Config) *Controller {
 	c.tasks.Start(c.runPasses)
 	c.tasks.StartPeriodic(confirmationInterval, func(ctx context.Context) {
 		c.removeSettledMembers(ctx)
-		c.acceptResumedVersions(ctx)
 		c.confirmRetainedCommits(ctx)
 		c.finishFinalization(ctx)
 	})

@@ -36,9 +36,7 @@ func (c *Controller) describeVoter(ctx context.Context, request *controllerpb.De
 	} else if len(request.LostVoters) > 0 {
 		fenced := request.FencedPosition
 		if fenced == nil {
-			// After this code, the client tries another node.
-			return nil, errcode.New(errcode.Unavailable, "voter %d resumes only with a version gap, which a node of release 0.5.0 does not add; "+
-				"repeat `quire cluster resume`, or restart those nodes on the new release", c.config.NodeID)
+			return nil, errcode.New(errcode.InvalidArgument, "lost_voters needs fenced_position or retained")
 		}
 		log.ConfirmLostVoters(request.LostVoters, consensus.LogPosition{Term: fenced.Term, Index: fenced.LogIndex}, request.DormancyEndIndex)
 	}
@@ -99,11 +97,7 @@ func (c *Client) ServeRecoveries(fence *membership.Fence, revocations *tokenregi
 	listMigratedTokens := func(ctx context.Context) ([]*topologypb.AccessToken, error) {
 		return tokenregistry.ListMigratedTokens(ctx, c.leader)
 	}
-	confirmTokens := func(ctx context.Context) error {
-		_, err := c.ConfirmTokens(ctx, &quirev1.ConfirmTokensRequest{})
-		return err
-	}
-	fence.Start(membership.Observer{ConfirmTokens: confirmTokens, ListRevocations: revocations.ListRevocations, ListMigratedTokens: listMigratedTokens,
+	fence.Start(membership.Observer{ListRevocations: revocations.ListRevocations, ListMigratedTokens: listMigratedTokens,
 		GetSeenState: getSeenState, RevokeTokens: revokeTokens, RetireKeys: c.retireKeys, HasHeardLeader: hasHeardLeader, ConfirmLeader: func(ctx context.Context) error {
 			_, err := c.leader.BeginReadVersion().WaitForVersion(ctx)
 			return err

@@ -31,8 +31,6 @@ type recoveryPlan struct {
 	activeVoterIDs []topology.NodeID
 	// lostIDs is the result of listLostHalf.
 	lostIDs []topology.NodeID
-	// legacyCandidateIDs is the result of listLegacyCandidates.
-	legacyCandidateIDs []topology.NodeID
 	// needsDormantVoter is set if the answering voters are a quorum only with a dormant one.
 	needsDormantVoter bool
 	// isResumption is set by resumeVoters.
@@ -53,7 +51,7 @@ func (p *recoveryPlan) checkConfirmation(voterIDs []topology.NodeID, stoppedEndp
 
 // newRecovery returns a recovery without an id, which continues from retained.
 func (p *recoveryPlan) newRecovery(retained topology.CommitPosition) *membershippb.Recovery {
-	recovery := &membershippb.Recovery{Retained: retained.Encode(), VoterIds: p.voterIDs, IsResumption: p.isResumption}
+	recovery := &membershippb.Recovery{Retained: retained.Encode(), VoterIds: p.voterIDs, IsResumption: p.isResumption, ExcludesRelease5: true}
 	if p.quorumPosition.Term == retained.Term {
 		recovery.QuorumLogIndex = p.quorumPosition.Index
 	}
@@ -117,7 +115,7 @@ func (c *Client) planRecovery(ctx context.Context) *recoveryPlan {
 		}
 		plan.retained, plan.Obstacle = describeRetainedLog(last, voters, members), survey.describeMembersAhead(last, plan.MissingVoters)
 		plan.resumed, plan.ResumeObstacle = describeRetainedLog(lastResumed, voters, members), cmp.Or(survey.describeMembersAhead(lastResumed, plan.MissingVoters), plan.ResumeObstacle)
-		plan.quorumPosition, plan.legacyCandidateIDs = survey.findQuorumPosition(newest), survey.listLegacyCandidates(configuration, plan.resumed)
+		plan.quorumPosition = survey.findQuorumPosition(newest)
 	}
 	missingIDs := slices.DeleteFunc(slices.Clone(newest.GetVoters()), func(id topology.NodeID) bool { return !slices.Contains(plan.MissingVoters, id) })
 	if plan.ResumeObstacle = cmp.Or(plan.Obstacle, plan.ResumeObstacle); plan.Obstacle == "" && 2*len(missingIDs) >= len(newest.GetVoters()) {

@@ -1,7 +1,6 @@
 package controller
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"sync"
@@ -39,7 +38,7 @@ func (c *Client) ResumeCluster(ctx context.Context, request *quirev1.ResumeClust
 	case plan.ResumeObstacle != "":
 		return nil, errcode.New(errcode.InvalidArgument, "cannot resume: %s", plan.ResumeObstacle)
 	}
-	if err := cmp.Or(plan.checkConfirmation(request.LostVoters, request.StoppedEndpoints), plan.checkNoLegacyCandidate()); err != nil {
+	if err := plan.checkConfirmation(request.LostVoters, request.StoppedEndpoints); err != nil {
 		return nil, err
 	}
 	if err := c.resumeVoters(ctx, plan); err != nil {

@@ -4,10 +4,12 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/palisade-docs/quire/internal/base/release"
 	"github.com/palisade-docs/quire/internal/cluster/membership/membershippb"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
+	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/rpc/transport"
 )
 
@@ -39,6 +41,24 @@ func checkDirectoryVersion(config Config, version release.ClusterVersion) error 
 	case max(version, release.BaseClusterVersion) < support.Min:
 		return fmt.Errorf("data directory %s is at cluster version %d, but release %s needs at least %d; %w: "+
 			"upgrade one release at a time, with `quire cluster finalize-upgrade` after each", config.Directory, version, support.Release, support.Min, errIncompatibleDirectory)
+	}
+	return nil
+}
+
+// checkResumptions refuses a resumption that only release 0.6.0 can finish. A leader of 0.5.0 takes it for a forced recovery,
+// and records a gap that refuses kept versions and suspends the tokens.
+func checkResumptions(config Config, identity *membershippb.Identity) error {
+	if topology.GetClusterVersion(identity.Map) >= release.ClusterVersion6 {
+		return nil
+	}
+	for _, recovery := range identity.Recoveries {
+		isFinished := slices.ContainsFunc(identity.Map.GetVersionGaps(), func(gap *topologypb.VersionGap) bool {
+			return gap.Id == recovery.Id && gap.LastShared >= gap.LastAssigned && len(gap.AwaitedNodeIds) == 0
+		})
+		if recovery.IsResumption && !recovery.ExcludesRelease5 && !isFinished {
+			return fmt.Errorf("data directory %s has an unfinished recovery from the upgrade of release 0.5.0; %w: "+
+				"start all nodes on release 0.6.0, wait until the cluster is healthy, and run `quire cluster finalize-upgrade`", config.Directory, errIncompatibleDirectory)
+		}
 	}
 	return nil
 }

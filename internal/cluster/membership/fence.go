@@ -59,8 +59,6 @@ type Observer struct {
 	RevokeTokens func(ctx context.Context, accessKeyIDs []string) error
 	// RetireKeys does the same for cluster keys.
 	RetireKeys func(ctx context.Context, fingerprints []uint64) error
-	// ConfirmTokens ends every suspension of the tokens.
-	ConfirmTokens func(context.Context) error
 	// ListRevocations returns the access key ids that the node has stored as revoked.
 	ListRevocations func() []string
 	// ListMigratedTokens returns the leader's valid tokens that a cluster map once had.
@@ -117,7 +115,6 @@ func (f *Fence) Start(observer Observer) {
 	f.tasks.StartPeriodic(recoveryPollInterval, func(ctx context.Context) {
 		f.commitPendingRevocations(ctx)
 		f.commitPendingRetirements(ctx)
-		f.endLegacySuspension(ctx)
 	})
 	f.tasks.StartPeriodic(recoveryPollInterval, func(context.Context) { f.applyChoiceFiles() })
 	f.tasks.StartPeriodic(recoveryPollInterval, func(context.Context) {

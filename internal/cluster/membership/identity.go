@@ -41,7 +41,7 @@ func readIdentity(config Config) (*membershippb.Identity, release.ClusterVersion
 			err = identity.UnmarshalVT(payload)
 		}
 		if err == nil {
-			return identity, release.ClusterVersion(version), nil
+			return identity, release.ClusterVersion(version), checkResumptions(config, identity)
 		}
 		if !errors.Is(err, fs.ErrNotExist) {
 			failures = append(failures, fmt.Errorf("read %s: %w", path, err))

@@ -74,3 +74,31 @@ func TestOpenRefusesChangedPlacementFlags(t *testing.T) {
 		}
 	}
 }
+
+func TestOpenRefusesAResumptionThatOnlyTheLastReleaseCanFinish(t *testing.T) {
+	resumption, finished := &membershippb.Recovery{Id: 1, IsResumption: true}, &topologypb.VersionGap{Id: 1, LastShared: 9, LastAssigned: 9}
+	for name, test := range map[string]struct {
+		recovery       *membershippb.Recovery
+		gap            *topologypb.VersionGap
+		clusterVersion release.ClusterVersion
+		isRefused      bool
+	}{
+		"no gap":           {recovery: resumption, gap: &topologypb.VersionGap{}, isRefused: true},
+		"refused versions": {recovery: resumption, gap: &topologypb.VersionGap{Id: 1, LastShared: 8, LastAssigned: 9}, isRefused: true},
+		"suspended tokens": {recovery: resumption, gap: &topologypb.VersionGap{Id: 1, AwaitedNodeIds: []uint64{2}}, isRefused: true},
+		"finished":         {recovery: resumption, gap: finished},
+		"finalized":        {recovery: resumption, gap: &topologypb.VersionGap{}, clusterVersion: release.ClusterVersion6},
+		"forced recovery":  {recovery: &membershippb.Recovery{Id: 1}, gap: &topologypb.VersionGap{}},
+		"of this release":  {recovery: &membershippb.Recovery{Id: 1, IsResumption: true, ExcludesRelease5: true}, gap: &topologypb.VersionGap{}},
+	} {
+		config := Config{FS: vfs.NewMem(), Directory: "/data"}
+		clusterMap := &topologypb.ClusterMap{ClusterVersion: uint32(test.clusterVersion), VersionGaps: []*topologypb.VersionGap{test.gap}}
+		identity := &membershippb.Identity{Map: clusterMap, Recoveries: []*membershippb.Recovery{test.recovery}}
+		if err := errors.Join(durable.MakeDirectory(config.FS, "/data"), writeIdentity(config.FS, "/data", identity, release.BaseClusterVersion)); err != nil {
+			t.Fatal(err)
+		}
+		if err := CheckDirectory(config); test.isRefused != strings.Contains(fmt.Sprint(err), "start all nodes on release 0.6.0") {
+			t.Errorf("%s: CheckDirectory returned %v, expected a refusal: %t", name, err, test.isRefused)
+		}
+	}
+}

@@ -29,7 +29,7 @@ const (
 	MaxMessageBytes = 96 << 20
 
 	maxErrorMessageBytes = 16 << 10
-	// Either value carries errcode.Error.IsLasting. To a client of release 0.4.0, a recent outage is not lasting.
+	// Either value carries errcode.Error.IsLasting, and the second also IsRecent.
 	errorFlagLasting       = 1
 	errorFlagLastingRecent = 2
 )

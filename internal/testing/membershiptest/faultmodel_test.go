@@ -2,7 +2,6 @@ package membershiptest
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -10,8 +9,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/palisade-docs/quire"
-	"github.com/palisade-docs/quire/internal/base/release"
-	"github.com/palisade-docs/quire/internal/node"
 	"github.com/palisade-docs/quire/internal/testing/knownissue"
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
 )
@@ -149,34 +146,4 @@ func TestKnownIssueConfirmationRevivesATokenWhoseRevocationIsLost(t *testing.T) 
 			f.t.Fatal("the revoked token is valid after ConfirmTokens")
 		}
 	})
-}
-
-// The simulated voter only reports release 0.5.0, so the test shows its election, which in that release causes the refusals.
-func TestKnownIssueVoterOfTheEarlierReleaseLeadsAfterAnAutomaticReturn(t *testing.T) {
-	knownissue.ExpectFailure(t, "a voter of release 0.5.0 has recorded the gap")
-	const legacyIndex = 4
-	options := newFiveVoterOptions()
-	assignRole := options.ConfigureNode
-	options.ConfigureNode = func(index int, config *node.Config) {
-		if assignRole(index, config); index == legacyIndex {
-			config.Support = release.Support{Release: "0.5.0", Min: release.BaseClusterVersion, Max: release.ClusterVersion6 - 1}
-		}
-	}
-	// Voter 1 has an equal log, and the election timeouts are random.
-	for attempt := range 16 {
-		t.Run(fmt.Sprint("attempt=", attempt), func(t *testing.T) {
-			runCluster(t, options, func(t *testing.T, f *fixture) {
-				time.Sleep(2 * time.Second)
-				f.CutPower(2, 3)
-				f.requireCommit(f.Connect(legacyIndex))
-				f.CutPower(f.listIndexesExcept(2, 3)...)
-				f.WipeDisk(0)
-				f.restartNodes(f.listIndexesExcept()...)
-				time.Sleep(returnTimeout)
-				if f.listLeaderFirst()[0] == legacyIndex {
-					t.Error("a voter of release 0.5.0 has recorded the gap of the resumption")
-				}
-			})
-		})
-	}
 }

@@ -14,9 +14,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/palisade-docs/quire"
-	"github.com/palisade-docs/quire/internal/base/release"
-	"github.com/palisade-docs/quire/internal/cluster/placement"
-	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/node"
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
 )
@@ -288,29 +285,6 @@ func TestRecoveryRefusesAVersionThatBothHistoriesHaveAssigned(t *testing.T) {
 	})
 }
 
-func TestResumeIsRefusedWhileAVoterOfTheEarlierReleaseMayLead(t *testing.T) {
-	isUpgraded := false
-	options := testcluster.Options{NodeCount: 3, ConfigureNode: func(index int, config *node.Config) {
-		if index == 1 && !isUpgraded {
-			config.Support = release.Support{Release: "0.5.0", Min: release.BaseClusterVersion, Max: release.ClusterVersion6 - 1}
-		}
-	}}
-	runCluster(t, options, func(_ *testing.T, f *fixture) {
-		f.CutPower(2)
-		f.requireCommit(f.Connect(1))
-		f.CutPower(0, 1)
-		f.restartNodes(1, 2)
-		time.Sleep(returnTimeout)
-		f.requireRefusal(f.resumeCluster(2), "voters [2] run release 0.5.0")
-		isUpgraded = true
-		f.Restart(1)
-		time.Sleep(returnTimeout)
-		f.requireNoError(f.resumeCluster(2))
-		f.requireCommit(f.Connect(2))
-		f.requireObjects()
-	})
-}
-
 // The third voter was dormant in the image, and has the only other copy of the commit.
 func TestImageThatLacksACommittedEntryDoesNotSkipADormantVoter(t *testing.T) {
 	t.Parallel()
@@ -343,36 +317,4 @@ func TestImageThatLacksACommittedEntryDoesNotSkipADormantVoter(t *testing.T) {
 			})
 		})
 	}
-}
-
-// The planner gives the gap the form in which a leader of release 0.5.0 records it.
-func TestLeaderCorrectsALegacyGapOfAResumption(t *testing.T) {
-	var isLegacyGapDue atomic.Bool
-	planNextMap := func(input placement.Input) *topologypb.ClusterMap {
-		if !isLegacyGapDue.Swap(false) {
-			return placement.PlanNextMap(input)
-		}
-		next := input.Map.CloneVT()
-		gap := next.VersionGaps[1]
-		next.Epoch, gap.LastShared, gap.LastProven = next.Epoch+1, gap.LastAssigned-1, 0
-		return next
-	}
-	options := testcluster.Options{NodeCount: 3, ConfigureNode: func(_ int, config *node.Config) { config.PlanNextMap = planNextMap }}
-	runCluster(t, options, func(t *testing.T, f *fixture) {
-		last, err := f.Connect().Put(t.Context(), "last", nil)
-		f.requireNoError(err)
-		time.Sleep(time.Second)
-		f.CutPower(0, 1, 2)
-		f.restartNodes(1, 2)
-		time.Sleep(returnTimeout)
-		f.requireNoError(f.resumeCluster(1))
-		client := f.Connect(1)
-		f.requireCommit(client)
-		isLegacyGapDue.Store(true)
-		if time.Sleep(returnTimeout); isLegacyGapDue.Load() {
-			t.Fatal("the planner has not run")
-		}
-		_, err = client.ReadAt(t.Context(), last.Version, quire.Reads{Gets: []string{"last"}})
-		f.requireNoError(err)
-	})
 }

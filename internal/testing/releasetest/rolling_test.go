@@ -98,3 +98,29 @@ func startRecorders(c *cluster) (stopRecorders func()) {
 	c.t.Cleanup(stopRecorders)
 	return stopRecorders
 }
+
+func TestNodeRefusesARunningClusterOfASkippedRelease(t *testing.T) {
+	const skippedRelease = "0.5.0"
+	if _, err := os.Stat(filepath.Join(*binaryDirectory, skippedRelease)); err != nil {
+		t.Skipf("release %s is not built; run scripts/check-upgrade.sh", skippedRelease)
+	}
+	t.Parallel()
+	c := newCluster(t, skippedRelease, makeWorkDirectory(t), layouts["three-nodes"], allocatePorts())
+	c.startNodes()
+	c.runCLI("cluster", "init", "--timeout", "1m")
+	c.waitUntilBalanced(1)
+	c.stopNodes(syscall.SIGTERM, 0)
+	c.release = currentRelease
+	c.startNodes()
+	waitUntilNoError(t, func() error {
+		if log := c.readFile(currentRelease + "-node-0.log"); !strings.Contains(string(log), "upgrade all nodes to the release in between first") {
+			return fmt.Errorf("the log names no step:\n%s", log)
+		}
+		return nil
+	})
+	c.stopNodes(syscall.SIGTERM, 0)
+	c.release = skippedRelease
+	c.startNodes()
+	c.waitUntilReady(0)
+	c.waitUntilBalanced(1)
+}

@@ -238,3 +238,28 @@ func TestOneCallFinalizesTheUpgrade(t *testing.T) {
 		f.waitForClusterVersion(nextRelease.Max, "")
 	})
 }
+
+func TestNodeServesOnlyWithAnAdjacentRelease(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const step = "runs release 0.5.0, which cannot serve with release"
+		skipped := release.Support{Release: "0.5.0", Min: release.BaseClusterVersion, Max: release.BaseClusterVersion}
+		f := startUpgradeFixture(t, skipped, skipped, skipped)
+		_, err := f.Connect().Put(t.Context(), "key", []byte("body"))
+		requireNoError(t, err)
+		f.releases[0] = release.GetSupport()
+		f.Restart(0)
+		time.Sleep(10 * time.Second)
+		_, err = f.Connect(0).GetClusterStatus(t.Context())
+		requireMessage(t, err, step)
+		requireMessage(t, err, "upgrade all nodes to the release in between first")
+
+		f.CutPower(0, 1, 2)
+		for index := range f.releases {
+			f.releases[index] = release.GetSupport()
+			f.Restart(index)
+		}
+		f.WaitUntilHealthy(time.Minute)
+		_, err = f.Connect().Get(t.Context(), "key")
+		requireNoError(t, err)
+	})
+}

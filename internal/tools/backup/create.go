@@ -71,7 +71,8 @@ func Create(ctx context.Context, client *quire.Client, options Options) (Summary
 
 // openUpdater locks a backup that client's cluster may update. The caller closes the lock.
 func openUpdater(ctx context.Context, client *quire.Client, options Options) (*updater, error) {
-	if err := checkOutcomeExport(ctx, client); err != nil {
+	// A cluster that refuses this client or its token must leave no file.
+	if _, err := client.ListRestoreFences(ctx); err != nil {
 		return nil, err
 	}
 	files, err := openStore(ctx, options)

@@ -38,7 +38,7 @@ func TestFailedVerificationLeavesAnEmptyClusterFenced(t *testing.T) {
 	runWithTenantBackup(t, func(f *tenantFixture) {
 		saved := describeTree(f.T, f.other, "acme/")
 		f.deleteTenant()
-		requireError(f, f.runRestore(hookBodyRead(f.options, 1, func() error { return errorfs.ErrInjected })), errorfs.ErrInjected)
+		requireError(f, f.runRestore(hookBodyRead(f.options, 1, func() error { return errorfs.ErrInjected })), ErrStillFenced)
 		requireFenced(f.T, f.other, "acme/", true)
 		requireNoError(f, f.runRestore(f.options))
 		requireTree(f.T, f.other, "acme/", saved)

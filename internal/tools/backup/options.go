@@ -46,6 +46,9 @@ var (
 // same call resumes it.
 var ErrUnfinished = errors.New("stopped before the end")
 
+// ErrStillFenced is wrapped by the error of a whole restore that has begun its fence, and written nothing.
+var ErrStillFenced = errors.New("the cluster stays unavailable until a restore finishes, or `quire restore --abandon`")
+
 // ErrRestoreEnded reports that the call cannot continue its restore, and that the same call would not resume it.
 var ErrRestoreEnded = errors.New("another client has abandoned or finished this restore")
 

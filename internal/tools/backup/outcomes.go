@@ -4,27 +4,11 @@ import (
 	"bytes"
 	"context"
 	"crypto/sha256"
-	"errors"
-	"fmt"
 	"slices"
 
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/rpc/api"
 )
-
-// checkOutcomeExport refuses a cluster whose backup could never finish, before the directory gets a layout that
-// the cluster's own programs cannot restore.
-func checkOutcomeExport(ctx context.Context, client *quire.Client) error {
-	// A node that has the method refuses version 0 without further work.
-	for _, err := range client.ExportOutcomes(ctx, 0) {
-		if coded, ok := errors.AsType[*quire.Error](err); ok && coded.Code == quire.CodeUnknownEndpoint {
-			return fmt.Errorf("%w: the cluster runs release 0.2.0 or earlier; back it up with the programs of its release", quire.ErrInvalidArgument)
-		} else if !errors.Is(err, quire.ErrInvalidArgument) {
-			return err
-		}
-	}
-	return nil
-}
 
 // saveOutcomes stores the decisions of chosen transaction ids. Each page is a file like a large body.
 func (w *writer) saveOutcomes(ctx context.Context, client *quire.Client) error {

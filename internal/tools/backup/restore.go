@@ -103,7 +103,7 @@ func (r *restorer) restoreCluster(ctx context.Context) (Summary, error) {
 			r.removeHold(holdPath)
 		}
 		if isFenced && !errors.Is(err, ErrRestoreEnded) {
-			err = fmt.Errorf("%w; the cluster stays unavailable until a restore finishes, or `quire restore --abandon`", err)
+			err = fmt.Errorf("%w; %w", err, ErrStillFenced)
 		}
 		return Summary{}, err
 	}

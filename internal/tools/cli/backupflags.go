@@ -151,8 +151,10 @@ func annotateBackupError(err error) error {
 		annotated.hint = "Choose an empty prefix with --into, or add --overwrite to replace and delete the objects there."
 	case errors.Is(err, backup.ErrClusterNotEmpty):
 		annotated.hint = "Check --endpoint. A restore without --prefix needs an empty cluster, which `quire dev --dir NEW` or `quire cluster init` creates."
-	default:
+	case !errors.Is(err, backup.ErrStillFenced):
 		return err
 	}
+	// The fence is an effect, so the exit code must not report a refusal.
+	annotated.hasManyRequests = annotated.hasManyRequests || errors.Is(err, backup.ErrStillFenced)
 	return annotated
 }

@@ -216,7 +216,7 @@ type DescribeVoterResponse struct {
 	IsLastEntryOfOwnTerm bool `protobuf:"varint,13,opt,name=is_last_entry_of_own_term,json=isLastEntryOfOwnTerm,proto3" json:"is_last_entry_of_own_term,omitempty"`
 	// The members, which may have stopped since, that have shown the voter a commit which no remaining voter has.
 	AheadNodeIds []uint64 `protobuf:"varint,14,rep,packed,name=ahead_node_ids,json=aheadNodeIds,proto3" json:"ahead_node_ids,omitempty"`
-	// The newest cluster version that the voter's release implements. It is 0 for release 0.5.0.
+	// The newest cluster version that the voter's release implements. Release 0.6.0 resumes no voter without it.
 	MaxClusterVersion uint32 `protobuf:"varint,15,opt,name=max_cluster_version,json=maxClusterVersion,proto3" json:"max_cluster_version,omitempty"`
 	// The term and log index of the first stored entry of each of the log's last terms, newest first.
 	TermStarts []*topologypb.CommitPosition `protobuf:"bytes,16,rep,name=term_starts,json=termStarts,proto3" json:"term_starts,omitempty"`

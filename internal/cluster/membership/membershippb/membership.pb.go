@@ -397,8 +397,10 @@ type Recovery struct {
 	IsResumption bool `protobuf:"varint,5,opt,name=is_resumption,json=isResumption,proto3" json:"is_resumption,omitempty"`
 	// A quorum of the voters had the retained entries through this index in their own term, so every history has them. It may be 0.
 	QuorumLogIndex uint64 `protobuf:"varint,6,opt,name=quorum_log_index,json=quorumLogIndex,proto3" json:"quorum_log_index,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// No node of release 0.5.0 can record the gap. False for a recovery by release 0.6.0 or earlier.
+	ExcludesRelease5 bool `protobuf:"varint,7,opt,name=excludes_release5,json=excludesRelease5,proto3" json:"excludes_release5,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Recovery) Reset() {
@@ -471,6 +473,13 @@ func (x *Recovery) GetQuorumLogIndex() uint64 {
 		return x.QuorumLogIndex
 	}
 	return 0
+}
+
+func (x *Recovery) GetExcludesRelease5() bool {
+	if x != nil {
+		return x.ExcludesRelease5
+	}
+	return false
 }
 
 // Lineage identifies the history that a node follows.
@@ -1045,14 +1054,15 @@ const file_internal_cluster_membership_membershippb_membership_proto_rawDesc = "
 	"\x06Rewind\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12=\n" +
 	"\x06answer\x18\x02 \x01(\v2%.quire.internal.membership.RecoveriesR\x06answer\x12#\n" +
-	"\ris_unverified\x18\x03 \x01(\bR\fisUnverified\"\xf7\x01\n" +
+	"\ris_unverified\x18\x03 \x01(\bR\fisUnverified\"\xa4\x02\n" +
 	"\bRecovery\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12C\n" +
 	"\bretained\x18\x02 \x01(\v2'.quire.internal.topology.CommitPositionR\bretained\x12*\n" +
 	"\x11needs_version_gap\x18\x03 \x01(\bR\x0fneedsVersionGap\x12\x1b\n" +
 	"\tvoter_ids\x18\x04 \x03(\x04R\bvoterIds\x12#\n" +
 	"\ris_resumption\x18\x05 \x01(\bR\fisResumption\x12(\n" +
-	"\x10quorum_log_index\x18\x06 \x01(\x04R\x0equorumLogIndex\"\x83\x01\n" +
+	"\x10quorum_log_index\x18\x06 \x01(\x04R\x0equorumLogIndex\x12+\n" +
+	"\x11excludes_release5\x18\a \x01(\bR\x10excludesRelease5\"\x83\x01\n" +
 	"\aLineage\x12\x18\n" +
 	"\aaddress\x18\x01 \x01(\tR\aaddress\x125\n" +
 	"\x03map\x18\x02 \x01(\v2#.quire.internal.topology.ClusterMapR\x03map\x12'\n" +

@@ -177,6 +177,7 @@ func (m *Recovery) CloneVT() *Recovery {
 	r.NeedsVersionGap = m.NeedsVersionGap
 	r.IsResumption = m.IsResumption
 	r.QuorumLogIndex = m.QuorumLogIndex
+	r.ExcludesRelease5 = m.ExcludesRelease5
 	if rhs := m.Retained; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface {
 			CloneVT() *topologypb.CommitPosition
@@ -884,6 +885,16 @@ func (m *Recovery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ExcludesRelease5 {
+		i--
+		if m.ExcludesRelease5 {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.QuorumLogIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QuorumLogIndex))
@@ -1748,6 +1759,9 @@ func (m *Recovery) SizeVT() (n int) {
 	}
 	if m.QuorumLogIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.QuorumLogIndex))
+	}
+	if m.ExcludesRelease5 {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3341,6 +3355,26 @@ func (m *Recovery) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExcludesRelease5", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ExcludesRelease5 = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6000,6 +6034,26 @@ func (m *Recovery) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExcludesRelease5", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ExcludesRelease5 = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
