@@ -115,6 +115,7 @@ Figures and names of tests here are history, taken at the commit that added them
 - [Sorted runs for history](history-runs.md)
 - [Fewer disk writes for history](history-writes.md)
 - [A batched revert only creates keys](batched-revert.md)
+- [Code for old programs](legacy-code.md)
 - [The audit log](audit-log.md)
 - [History in backups](history-backup.md)
 

@@ -3,7 +3,7 @@
 Through 0.4.0 each release had a peer path and a directory format of its own, so an upgrade stopped all nodes and could not be undone.
 
 A program now implements a range of cluster versions. The map holds the active one, and writers test it. Each handshake carries the range, without
-the versions below the one that the data directory requires, and two nodes connect if their ranges overlap.
+the versions below the one that the data directory requires, and two nodes connect if their ranges overlap and, [from 0.7.0](legacy-code.md), their releases are adjacent.
 
 | Question | Options | Choice |
 |---|---|---|

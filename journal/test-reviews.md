@@ -511,3 +511,12 @@ Each verdict is by a model that did not write the change.
 | The exemption of a version gap in `history/versiongap.go` (0222a44e) | Stricter. It still lets a chosen id with a foreign snapshot expire after any gap, where the product does so only after an init or a restore |
 
 The tests of W95 and of searches in W127 also passed without their fixes, and have been joined by tests that fail. Those of L94 and C24 fail without each part of their fixes.
+
+## Two changes for L33 (56be1e71)
+
+A model that wrote neither change reviewed them.
+
+| Change | Verdict |
+|---|---|
+| `TestForcedRecoveryFencesSilentNodes` empties two disks one after the other, not at once | **Narrower**, and justified. The cluster has f = 1, so the former step exceeded the fault model, and demanded the retirement that L33 forbids. Run again, it failed 20 of 20 cases. The statuses that were read named a blob group without a running copy, and the step to take. The assertions on fencing precede this step and are unchanged, and the cluster must now become healthy after each disk |
+| `TestNodeMajorityRule` removes the destroyed node with `AcceptDataLoss` | As strict on the rule: the removal and the join still need only the voters. It also demands the refusal, and fails 3 of 3 runs on a mutant without it. The option is needed: without it the removal is refused in 3 of 3 runs. It excuses no loss, since the history checker still runs after the partition has healed. **Narrower** in one respect: it no longer has an automatic replacement without a majority of the nodes |

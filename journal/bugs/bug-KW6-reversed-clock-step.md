@@ -15,8 +15,11 @@ history readable again. While the clocks catch up after the jump's end, for a fi
 A field of the segments was rejected: the clocks can be corrected after the last commit, which `TestTimeThatAReversedClockStepSkippedSelectsNoState` covers. It costs the follower one small call for each segment or idle second.
 A backup knows only the corrections that its source has seen.
 
+A check on real processes, built with a clock that a file steps, then showed the same wrong answer in the restored cluster, even for the current time: the imported jumps lose their mark.
+A whole restore now writes the ranges as hidden records, which later backups carry. `ResolveTime` reads them only if its result precedes the last version jump, so new writes keep their times. A first form read them at the node's own watermark, which right after a restore precedes them.
+
 **Rejected.** Mapping the wall time to a version: the log keeps only 64 spans of wall time, and no time for each commit.
 
 **Cost.** One field of a jump, from cluster version 6.
 
-**Test.** `TestTimeThatAReversedClockStepSkippedIsRefused`. A process cannot step its own clock, so it was not run on real processes.
+**Test.** `TestTimeThatAReversedClockStepSkippedIsRefused`.

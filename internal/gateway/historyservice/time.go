@@ -11,6 +11,7 @@ import (
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/data/retention"
 	"github.com/palisade-docs/quire/internal/data/retention/retentionpb"
+	"github.com/palisade-docs/quire/internal/data/shard"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
@@ -41,7 +42,7 @@ func (s *Service) ResolveTime(ctx context.Context, request *quirev1.ResolveTimeR
 		}
 	}
 	if err == nil && version < through {
-		err = s.checkClockSteps(request.TimeMs)
+		err = s.checkClockSteps(ctx, request.TimeMs, version)
 	}
 	if err == nil {
 		version, err = s.findUnfencedVersion(ctx, keyRange, version, listFences)
@@ -53,8 +54,29 @@ func (s *Service) ResolveTime(ctx context.Context, request *quirev1.ResolveTimeR
 }
 
 // checkClockSteps refuses a time that a wrong forward step of the clocks has skipped. The commits at that time have later ones.
-func (s *Service) checkClockSteps(timeMs uint64) error {
-	jump := topology.TimeJumps(s.view.GetState().Watermarks.TimeJumps).FindReversedJump(timeMs)
+// If version, which timeMs resolves to, may be of a restored history, the steps of its source count too.
+func (s *Service) checkClockSteps(ctx context.Context, timeMs uint64, version keyspace.Version) error {
+	state := s.view.GetState()
+	jumps := topology.TimeJumps(slices.Clip(state.Watermarks.TimeJumps))
+	if version < topology.GetLastGapEnd(state.Map.ClusterMap) {
+		// The watermarks of this node may precede the records.
+		snapshot, err := s.gateway.ChooseSnapshot(ctx, 0)
+		if err != nil {
+			return err
+		}
+		page, err := s.shards.List(ctx, snapshot, shard.ListOptions{
+			Range: keyspace.NewPrefixRange(keyspace.SkippedTimesPrefix), Prefix: keyspace.SkippedTimesPrefix, Limit: maxPageItemCount, MaxBytes: maxPageBytes,
+		})
+		if err != nil {
+			return err
+		}
+		for _, entry := range page.Entries {
+			if afterMs, beforeMs, isValid := keyspace.ParseSkippedTimesKey(entry.Key); isValid {
+				jumps = append(jumps, &topologypb.TimeJump{EndMs: beforeMs, LengthMs: beforeMs - afterMs, IsReversed: true})
+			}
+		}
+	}
+	jump := jumps.FindReversedJump(timeMs)
 	if jump == nil {
 		return nil
 	}

@@ -247,7 +247,7 @@ func (r *restorer) checkDestinationAtSnapshot(ctx context.Context) (quire.Versio
 
 // restoreKeys writes and compares the objects and the hidden records, behind the fence.
 func (r *restorer) restoreKeys(ctx context.Context) error {
-	return runSteps(ctx, r.restoreObjects, r.restoreRecordsAndHistory, r.recordDroppedDates, r.compareListing, r.recordComparison)
+	return runSteps(ctx, r.restoreObjects, r.restoreRecordsAndHistory, r.recordDroppedDates, r.recordSkippedTimes, r.compareListing, r.recordComparison)
 }
 
 // runSteps stops at the first error.

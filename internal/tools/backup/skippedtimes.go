@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/storage/durable"
 )
 
@@ -75,4 +77,20 @@ func (s store) checkTimeNotSkipped(segments []segment, instant time.Time) error 
 		}
 	}
 	return err
+}
+
+// recordSkippedTimes makes the cluster refuse the skipped times in the restored history. A damaged file stops no restore.
+func (r *restorer) recordSkippedTimes(ctx context.Context) error {
+	times, err := r.readSkippedTimes()
+	if errors.Is(err, ErrDamaged) {
+		r.options.Warn(fmt.Sprintf("%v; a time that a step of the source's clocks has skipped may select an earlier version of the restored history", err))
+		return nil
+	} else if err != nil || len(times) == 0 {
+		return err
+	}
+	var records table
+	for _, skipped := range times {
+		records = append(records, newHiddenRecord(keyspace.FormatSkippedTimesKey(encodeTime(skipped.After), encodeTime(skipped.Before))))
+	}
+	return r.writeRecords(ctx, records)
 }

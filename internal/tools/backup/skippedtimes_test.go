@@ -24,6 +24,7 @@ func TestTimeThatAReversedClockStepSkippedSelectsNoState(t *testing.T) {
 					config.Clock = func() time.Time { return time.Now().Add(time.Duration(clockOffset.Load())) }
 				}})
 				source, options := cluster.Connect(), newKeyedOptions(t, vfs.NewMem())
+				requireNoError(t, discardResult(source.SetRetention(t.Context(), "", 72*time.Hour)))
 				running := startFollower(t, source, options)
 				running.waitUntilCurrent()
 				before, earlyTime := putNotes(t, source, "before/", 1).Version, time.Now().Add(time.Second)
@@ -42,6 +43,16 @@ func TestTimeThatAReversedClockStepSkippedSelectsNoState(t *testing.T) {
 					t.Fatalf("the current time selects version %d, expected a refusal or version %d", summary.Version, last)
 				}
 				requireError(t, discardResult(Restore(t.Context(), startEmptyCluster(t, 1), options)), quire.ErrInvalidArgument)
+				skippedTime := options.Time
+				options.Time = time.Time{}
+				first, secondOptions := restoreIntoNewCluster(t, options), newKeyedOptions(t, vfs.NewMem())
+				requireNoError(t, discardResult(Create(t.Context(), first, secondOptions)))
+				for _, restored := range []*quire.Client{first, restoreIntoNewCluster(t, secondOptions)} {
+					requireError(t, discardResult(restored.ResolveTime(t.Context(), "during/", skippedTime)), quire.ErrInvalidArgument)
+					requireNoError(t, discardResult(restored.ResolveTime(t.Context(), "during/", earlyTime)))
+					putNotes(t, restored, "before/", 1)
+					requireNoError(t, discardResult(restored.ResolveTime(t.Context(), "before/", skippedTime)))
+				}
 				for instant, expected := range map[time.Time]quire.Version{earlyTime: before, time.Now().Add(25 * time.Hour): last} {
 					options.Time = instant
 					if summary, err := Verify(t.Context(), options); err != nil || summary.Version != expected {
