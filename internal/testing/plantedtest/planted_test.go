@@ -174,6 +174,16 @@ var defects = []defect{
 		"tools/backup", "TestTimeThatAReversedClockStepSkippedSelectsNoState", `expected a refusal`,
 	},
 	{
+		"serve_with_skipped_release",
+		"base/release/release.go", ", max(s.Max, peer.Max)-1)", ")",
+		"testing/upgradetest", "TestNodeServesOnlyWithAnAdjacentRelease", `got error <nil>`,
+	},
+	{
+		"read_any_object_within_restore",
+		"gateway/publicapi/restorefence.go", `|| fence.Prefix == "" {`, "|| true {",
+		"gateway/publicapi", "TestSingleGetWithinAnEndedRestoreFindsOnlyAListedVersion", `returned <nil>`,
+	},
+	{
 		"accept_batched_revert_in_place",
 		"gateway/revert.go", "if w.past.Batched || len(w.past.Start) > 0 {", "if false {",
 		"gateway", "TestBatchedRevertThatCanReplaceAnObjectIsRefused", `expected invalid_argument with the safe steps`,
