@@ -161,7 +161,7 @@ var defects = []defect{
 	{
 		"fence_covers_restored_history",
 		"cluster/controller/versiongap.go", "topology.MoveWholeFenceToLastGap(next)", "",
-		"tools/backup", "TestEachListedVersionIsReadableAfterARestore", `snapshot_too_old|was unfinished`,
+		"tools/backup", "TestFenceOfARestoreDoesNotCoverTheRestoredHistory", `was unfinished`,
 	},
 	{
 		"verify_backup_before_fence",

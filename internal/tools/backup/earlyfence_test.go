@@ -5,11 +5,14 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/testing/testcluster"
 )
 
 func TestDestinationIsFencedWhileTheBackupIsVerified(t *testing.T) {
@@ -101,4 +104,16 @@ func TestWriteBeforeTheFenceRefusesTheRestoreAndStaysAvailable(t *testing.T) {
 	if refusalCount == 0 {
 		t.Error("no put has committed between the check and the fence, expected at least one")
 	}
+}
+
+// The destination starts below the versions of the source, so its fence begins below them too.
+func TestFenceOfARestoreDoesNotCoverTheRestoredHistory(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source, options := startShortWindowCluster(t, 1).Connect(), newOptions(vfs.NewMem())
+		version := putReplacedObject(t, source)
+		requireNoError(t, discardResult(Create(t.Context(), source, options)))
+		destination := testcluster.Start(t, testcluster.Options{NodeCount: 1})
+		requireNoError(t, discardResult(Restore(t.Context(), destination.Connect(), options)))
+		requireNoError(t, discardResult(destination.Connect().RevertPrefix(t.Context(), "a/", version)))
+	})
 }
