@@ -39,7 +39,7 @@ series is also four upgrades and rollbacks, three of them after SIGKILL. The mac
 - Damage that the pass finds must count against the write quorum of the start, which may rise meanwhile. Writing `unindexed-quorum` at every start would be simpler, but blocks on a full disk.
   The quorum is kept in memory. A crash during the pass loses it, and the damage then counts like one that a scrub finds.
 
-`lazystart_test.go` holds the pass at its first pack, and runs drains, moves, audits, an erasure and a compaction against it. Six planted defects each remove one of these rules.
+`lazystart_test.go` holds the pass at its first pack, and runs drains, moves, audits, an erasure and a compaction against it. Seven planted defects each remove one of these rules.
 
 ## Live bytes
 

@@ -32,6 +32,8 @@ type fixture struct {
 	holders    map[uint64]*Holder
 	clients    map[uint64]*Client
 	logIndex   uint64
+	// isMaintenanceBlocked makes startUnverified exhaust that share of the budget.
+	isMaintenanceBlocked bool
 }
 
 func requireNoError(t testing.TB, err error) {

@@ -2,6 +2,7 @@ package blob
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -19,6 +20,7 @@ import (
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/object"
 	"github.com/palisade-docs/quire/internal/data/blob/blobpb"
+	"github.com/palisade-docs/quire/internal/storage/throttle"
 )
 
 // rotatePack starts a new pack on each running node.
@@ -42,15 +44,21 @@ func (f *fixture) putChunksInPacks(packCount int) (chunks []storedChunk) {
 	return chunks
 }
 
-// startUnverified starts a stopped node whose verification waits at its first pack until the call of resume.
-func (f *fixture) startUnverified(id uint64, fs vfs.FS) (resume func()) {
+// startUnverified starts node 1, whose verification waits at its first pack until the call of resume.
+func (f *fixture) startUnverified(fs vfs.FS) (resume func()) {
+	const id = 1
 	firstPack, resumed := f.listFiles(id, "chunks/packs", ".wal")[0], make(chan struct{})
-	f.startNode(id, errorfs.Wrap(fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+	env := f.RestartNode(id, errorfs.Wrap(fs, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if operation.Kind == errorfs.OpOpen && operation.Path == firstPack {
 			<-resumed
 		}
 		return nil
 	})))
+	if f.isMaintenanceBlocked {
+		env.Background.Maintenance = throttle.NewLimiter(1)
+		env.Background.Maintenance.ChargeBytes(1 << 20)
+	}
+	f.openNode(env)
 	resume = sync.OnceFunc(func() { close(resumed) })
 	f.t.Cleanup(resume)
 	if !f.getReport(id).IsVerifyingChunks {
@@ -59,15 +67,17 @@ func (f *fixture) startUnverified(id uint64, fs vfs.FS) (resume func()) {
 	return resume
 }
 
+func (f *fixture) readFile(id uint64, path string) []byte {
+	file, err := f.getFS(id).Open(path)
+	requireNoError(f.t, err)
+	defer file.Close()
+	content, err := io.ReadAll(file)
+	requireNoError(f.t, err)
+	return content
+}
+
 func (f *fixture) hasBytesInPacks(id uint64, data []byte) bool {
-	return slices.ContainsFunc(f.listFiles(id, "chunks/packs", ".wal"), func(path string) bool {
-		file, err := f.getFS(id).Open(path)
-		requireNoError(f.t, err)
-		defer file.Close()
-		content, err := io.ReadAll(file)
-		requireNoError(f.t, err)
-		return bytes.Contains(content, data)
-	})
+	return slices.ContainsFunc(f.listFiles(id, "chunks/packs", ".wal"), func(path string) bool { return bytes.Contains(f.readFile(id, path), data) })
 }
 
 func TestStartWaitsForNoPackBelowTheCheckpoint(t *testing.T) {
@@ -103,7 +113,7 @@ func TestUnverifiedHolderConfirmsNoChunkOfAMissingPack(t *testing.T) {
 		chunks := f.putChunksInPacks(2)
 		f.stopNode(1)
 		requireNoError(t, f.getFS(1).Remove(f.listFiles(1, "chunks/packs", ".wal")[1]))
-		f.startUnverified(1, f.getFS(1))
+		f.startUnverified(f.getFS(1))
 		holder, ids := f.holders[1], appendItemIDs(nil, convertChunkID(chunks[0].ref.ID))
 		errs := map[string]error{}
 		_, errs["digests"] = holder.handleGetDigests(t.Context(), &blobpb.GetDigestsRequest{GroupId: 1, GroupEpoch: 1})
@@ -127,6 +137,13 @@ func TestDrainKeepsTheOnlyCopyBesideAnUnverifiedMember(t *testing.T) {
 	for name, damagePack := range map[string]func(f *fixture, path string){
 		"missing":        func(f *fixture, path string) { requireNoError(f.t, f.getFS(1).Remove(path)) },
 		"invalid header": func(f *fixture, path string) { f.flipBit(1, path, 1) },
+		"truncated": func(f *fixture, path string) {
+			content := f.readFile(1, path)
+			file, err := f.getFS(1).Create(path, vfs.WriteCategoryUnspecified)
+			requireNoError(f.t, err)
+			_, err = file.Write(content[:getRecordOffset(0)+100])
+			requireNoError(f.t, errors.Join(err, file.Close()))
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
@@ -134,7 +151,9 @@ func TestDrainKeepsTheOnlyCopyBesideAnUnverifiedMember(t *testing.T) {
 				chunks := f.putChunksInPacks(3)
 				f.stopNode(1)
 				damagePack(f, f.listFiles(1, "chunks/packs", ".wal")[2])
-				resume := f.startUnverified(1, f.getFS(1))
+				// The scrub of a large disk takes days to reach the pack.
+				f.isMaintenanceBlocked = true
+				resume := f.startUnverified(f.getFS(1))
 				group := f.changeGroup([]uint64{1}, nil).BlobGroups[0]
 				group.WriteQuorum, group.PendingHandoffs = 1, []uint64{2}
 				f.SetMap(f.clusterMap)
@@ -160,7 +179,7 @@ func TestUnverifiedFormerMemberReportsNoHandoff(t *testing.T) {
 		requireNoError(t, f.getFS(1).Rename(pack, "/pack"))
 		f.changeGroup([]uint64{2}, nil).BlobGroups[0].PendingHandoffs = []uint64{1}
 		f.SetMap(f.clusterMap)
-		resume := f.startUnverified(1, f.getFS(1))
+		resume := f.startUnverified(f.getFS(1))
 		for range 2 {
 			time.Sleep(time.Minute)
 			if report := f.getReport(1); len(report.HandedOffGroups) > 0 || len(report.SurplusGroups) != 1 {
@@ -185,7 +204,7 @@ func TestMoveProceedsWithoutAnUnverifiedMember(t *testing.T) {
 		f := newFixture(t, 4, newGroup(1, 2, 1, 2, 3))
 		chunks := f.putChunksInPacks(2)
 		f.stopNode(1)
-		f.startUnverified(1, f.getFS(1))
+		f.startUnverified(f.getFS(1))
 		f.SetMap(f.changeGroup([]uint64{1, 2, 3}, []uint64{4}))
 		f.waitUntil("the group is copied", func() bool { return len(f.getReport(4).CopiedGroups) == 1 })
 		if count := f.countLocalChunks(4, chunks); count != len(chunks) {
@@ -204,7 +223,7 @@ func TestRowsOfAMissingPackAreFoundInsideItsSuccessor(t *testing.T) {
 		image := f.cutPower(0, 1)[1]
 		packs := f.listFiles(1, "chunks/packs", ".wal")
 		requireNoError(t, image.Remove(packs[len(packs)-1]))
-		resume := f.startUnverified(1, image)
+		resume := f.startUnverified(image)
 		f.putChunks(1, 1, 10, 1000)
 		resume()
 		f.waitUntilComplete(1)
@@ -222,7 +241,7 @@ func TestErasureAndCompactionWaitForTheVerification(t *testing.T) {
 		synctest.Wait()
 		f.stopNode(1)
 		packs := f.listFiles(1, "chunks/packs", ".wal")
-		resume := f.startUnverified(1, f.getFS(1))
+		resume := f.startUnverified(f.getFS(1))
 		if _, err := f.holders[1].EraseGarbage(t.Context()); !errcode.Has(err, errcode.Unavailable) {
 			t.Errorf("the erasure on an unverified holder returned error %v, expected Unavailable", err)
 		}
@@ -253,7 +272,7 @@ func TestIndexDamageThatTheVerificationFindsIsRepaired(t *testing.T) {
 			requireNoError(t, err)
 			f.flipBit(1, table, info.Size()/2)
 		}
-		resume := f.startUnverified(1, f.getFS(1))
+		resume := f.startUnverified(f.getFS(1))
 		store := f.holders[1].chunks
 		resume()
 		f.waitUntilComplete(1)
@@ -296,7 +315,7 @@ func TestDamageThatTheVerificationFindsHasTheQuorumOfTheStart(t *testing.T) {
 		f.putChunksInPacks(2)
 		f.stopNode(1)
 		f.flipBit(1, f.listFiles(1, "chunks/packs", ".wal")[1], 1)
-		resume := f.startUnverified(1, f.getFS(1))
+		resume := f.startUnverified(f.getFS(1))
 		f.publishGroup([]uint64{1, 2, 3})
 		resume()
 		time.Sleep(time.Minute)

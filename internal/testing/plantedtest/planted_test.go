@@ -144,9 +144,14 @@ var defects = []defect{
 		"data/blob", "TestRowsOfAMissingPackAreFoundInsideItsSuccessor", `FAIL: TestRowsOfAMissingPack`,
 	},
 	{
+		"trust_rows_in_damaged_packs",
+		"data/blob/indexverification.go", " || usage != nil && usage.IsDamaged:", ":",
+		"data/blob", "TestDrainKeepsTheOnlyCopyBesideAnUnverifiedMember", `FAIL: TestDrainKeepsTheOnlyCopyBesideAnUnverifiedMember/(invalid_header|truncated)`,
+	},
+	{
 		"erase_by_estimate",
 		"data/blob/compaction.go", "if livePercent == maxLivePercent && len(", "if livePercent = min(livePercent, maxLivePercent); len(",
-		"data/blob", "TestErasureAndCompactionWaitForTheVerification", `has the purged chunk after the erasure`,
+		"data/blob", "TestErasureAndCompactionWaitForTheVerification", `still has garbage`,
 	},
 	{
 		"forget_quorum_of_start",
