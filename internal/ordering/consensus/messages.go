@@ -72,6 +72,9 @@ func (n *Node) sendMessage(message *raftpb.Message) {
 		// The log of a voter that cannot campaign must not be the most recent one.
 	case to == n.config.NodeID:
 		n.stepOwnResponse(message)
+	case messageType == raftpb.MsgTimeoutNow:
+		message.Context = n.handovers.encodeForSuccessor()
+		n.sendToPeer(n.getPeer(to), message)
 	case messageType == raftpb.MsgSnap:
 		n.startSnapshotTransfer(to)
 	case messageType == raftpb.MsgApp || isAcknowledgement(message):
@@ -291,6 +294,7 @@ func (n *Node) filterMessage(message *raftpb.Message) bool {
 	case raftpb.MsgPreVoteResp:
 		return message.GetReject() || n.canCampaign() && !n.isYielding && n.timer.yieldTicks == 0
 	case raftpb.MsgTimeoutNow:
+		n.handovers.adoptFromLeader(message.Context)
 		return n.canCampaign()
 	case raftpb.MsgVoteResp:
 		return message.GetReject() || !n.holdVote(message)

@@ -1,6 +1,11 @@
 package consensus
 
-import "time"
+import (
+	"encoding/binary"
+	"time"
+
+	"github.com/palisade-docs/quire/internal/base/codec"
+)
 
 const (
 	// slowTransferTicks spaces the transfers of a slow leader, because each one suspends proposals and may fail.
@@ -11,7 +16,7 @@ const (
 )
 
 // handoverBudget keeps leadership from circulating when the leader's work, or a cause that all voters share, makes each
-// leader slow. Every voter observes the same handovers, so the next leader knows the budget.
+// leader slow. Every voter observes the handovers, but may hear of a mark too late, so the leader also sends its budget to its successor.
 type handoverBudget struct {
 	leaderID     uint64
 	isLeaderSlow bool
@@ -31,6 +36,22 @@ func (b *handoverBudget) advanceTick(leaderID uint64, isLeaderSlow bool) {
 		b.elapsedTicks, b.spacingTicks = 0, min(max(2*b.spacingTicks, minHandoverSpacingTicks), maxHandoverSpacingTicks)
 	}
 	b.leaderID, b.isLeaderSlow = leaderID, isLeaderSlow
+}
+
+// encodeForSuccessor returns the context of a MsgTimeoutNow, which Raft and release 0.6.0 ignore.
+func (b *handoverBudget) encodeForSuccessor() []byte {
+	if !b.isLeaderSlow {
+		return nil
+	}
+	return binary.AppendUvarint(binary.AppendUvarint(nil, uint64(b.elapsedTicks)), uint64(b.spacingTicks))
+}
+
+// adoptFromLeader takes the result of encodeForSuccessor.
+func (b *handoverBudget) adoptFromLeader(encoded []byte) {
+	reader := codec.NewReader(encoded)
+	if elapsedTicks, spacingTicks := reader.ReadUvarint(), reader.ReadUvarint(); reader.Err() == nil {
+		b.isLeaderSlow, b.elapsedTicks, b.spacingTicks = true, int(elapsedTicks), int(spacingTicks)
+	}
 }
 
 func (b *handoverBudget) allowsHandover() bool { return b.elapsedTicks >= b.spacingTicks }

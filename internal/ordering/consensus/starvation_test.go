@@ -158,3 +158,23 @@ func TestSingleIncidentsKeepTheFailoverUnderASecond(t *testing.T) {
 		})
 	}
 }
+
+// Each leader marks itself, and hands over before a heartbeat tells the others of that mark.
+func TestLeadersThatAreAllSlowHandOverRarely(t *testing.T) {
+	runCluster(t, 5, 5, func(t *testing.T, c *cluster) {
+		c.commitValues(1, 0)
+		term := c.getHighestTerm()
+		for range 50 {
+			leaderID := c.waitForLeader()
+			view := c.Environments[leaderID].View
+			view.SetSlowNodes([]uint64{leaderID}, nil)
+			time.Sleep(time.Second)
+			if c.findLeader() != leaderID {
+				view.SetSlowNodes(nil, nil)
+			}
+		}
+		if handoverCount := c.getHighestTerm() - term; handoverCount != 2 {
+			t.Errorf("the leadership moved %d times in 50 s, expected at 0 and 20 s", handoverCount)
+		}
+	})
+}
