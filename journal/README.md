@@ -69,6 +69,8 @@ Figures and names of tests here are history, taken at the commit that added them
 
 ## Log and certifier
 
+- [Election timeouts that adapt](adaptive-elections.md)
+- [Other work must not starve a voter: logging, leases, the feed and the disk monitor](voter-isolation.md)
 - [Extensible fields, and the time and principal of a commit](extensible-formats.md)
 - [Consensus: threads, log and snapshots](consensus.md)
 - [Voter recovery](voter-recovery.md)
@@ -611,6 +613,7 @@ A prefix gives the class: CI for an unreliable check, L for a loss, W for a wron
 - W55: [A leader of 0.5.0 refused the versions that a resumption had kept](bugs/bug-W55-mixed-resume-refuses-versions.md)
 - W56: [`restore --at TIME` omitted aborts from before that time](bugs/bug-W56-restore-at-time-omits-aborts.md)
 - W57: [A restore reported a committed id as aborted, and never finished](bugs/bug-W57-dropped-abort-beside-commit.md)
+- R106: [A full voter with the longest log blocked elections](bugs/bug-R106-full-voter-with-the-longest-log.md)
 - W60: [An id that was aborted after the log's last commit committed after a restore](bugs/bug-W60-log-omits-last-aborts.md)
 - W61: [An empty retention table lost its undo log](bugs/bug-W61-empty-table-drops-undo-log.md)
 - W73: [A transaction that began during a prefix restore read a half-restored state](bugs/bug-W73-transaction-reads-half-restored-state.md)
