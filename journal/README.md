@@ -46,6 +46,8 @@ Figures and names of tests here are history, taken at the commit that added them
 - [Why a hop takes 10 ms, and 59 quiet machines](slow-hops.md)
 - [Calls leave a gateway that is slow but answers](slow-gateways.md)
 - [The new commit path on 300 machines](full-cluster.md)
+- [Instruments for runs that cannot be repeated: shared folders, the floor and outages](cluster-instruments.md)
+- [Why runs began with up to 30 s of high latency](slow-start.md)
 - [Capacity of 0.5.0 on separate machines](release-clusters.md)
 - [Why congestion became collapse](congestion-collapse.md)
 - [Homes move off congested nodes](home-penalties.md)
@@ -205,6 +207,7 @@ Figures and names of tests here are history, taken at the commit that added them
 
 ## Bugs
 
+- [The scenario `slow-network` cut its node off from the generator](bugs/bug-bench-delay-dropped-packets.md)
 A prefix gives the class: CI for an unreliable check, L for a loss, W for a wrong answer, C for a crash, SEC for security, H for a hang, and O for another broken promise.
 
 - [A node that lost large packets was ready and healthy](bugs/bug-D1-mtu-mismatch.md)
