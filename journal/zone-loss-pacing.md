@@ -43,8 +43,13 @@ remaining members have compared their items. The repair also takes more map chan
 
 `TestZoneLossAndReturnCauseFewEvents` kills or cuts off the leader's zone among 26 simulated nodes, past the repair delay, under 20 observers: 1 election, 11 map changes, and 8 of 84 shards in moves at once.
 
-With real processes: 5 voters, 6 gateways and 36 storage nodes at 300 transactions/s, on one shared machine with a load of 100 to 200 on 32 cores. One run each.
+With real processes: 5 voters, 6 gateways and 36 storage nodes, on one shared machine with a load of 80 to 220 on 32 cores. The status was requested every 3 s. These are all runs, and every audit passed.
 
-| Fault | Result |
-|---|---|
-| Zone killed for 110 s | At least 94% of the rate in every 5 s of the fault and the return, and 93% in the next 30 s; no election; the status in at most 250 ms. 20 of 144 shards were repaired, and were back 10 s after the return. **The run failed** 35 s after the return, when other programs filled the machine's disk |
+| Fault, and transactions/s | Lowest 5 s, of the offered rate | Elections | Slowest status | Remarks |
+|---|---|---|---|---|
+| Killed for 110 s, 600 | 97% | 0 | 186 ms | No failed transaction |
+| Killed for 110 s, 300 | 93%, then **37%** | 0 | 250 ms | 20 of 144 shards were repaired, and were back 10 s after the return. The machine's disk filled 35 s after the return, mostly with other programs' files |
+| Paused for 110 s, 300 | **89%**, once | 1, at the return | 210 ms | No failed transaction |
+| Paused for 110 s, 300 | 93% | 2 | **2.8 s**, before the fault | **Spoiled**: it committed half before the fault. The paused processes never logged or reported again, which is unexplained and did not recur |
+| Paused for 30 s, 100, with 18 storage nodes | **83%**, once | 0 | | No failed transaction. 5 s have only 500 arrivals |
+| Paused for 80 s, 600, while each voter is stopped half of the time in pauses of 100 ms | **83%**; three intervals under 90% | 0 | **3.0 s** at the instant of the pause, otherwise 978 ms | **693 transactions failed**, at a p50 of 244 ms. No sample showed a running node as down. The slow status was not traced |
