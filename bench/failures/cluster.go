@@ -74,12 +74,14 @@ func (c *cluster) startNodes(ctx context.Context, s *settings, roles []string) e
 			"server", "--data-dir", filepath.Join(directory, name), "--listen", endpoint, "--host", name, "--zone", fmt.Sprint("zone-", index%zoneCount), "--role", role,
 			"--join", strings.Join(config.Endpoints[:min(len(roles), maxSeedCount)], ","), "--cluster-key", c.keyPath,
 		}}
-		if err := added.assignCores(len(roles)); err != nil {
+		processorCount, err := added.assignCores(len(roles))
+		if err != nil {
 			return err
 		}
 		if role == "voter" && s.voterProcessorCount > 0 {
-			added.arguments = append(added.arguments, "--max-procs", fmt.Sprint(s.voterProcessorCount))
+			processorCount = s.voterProcessorCount
 		}
+		added.arguments = append(added.arguments, "--max-procs", fmt.Sprint(processorCount))
 		if err := added.startProcess(); err != nil {
 			return err
 		}

@@ -39,9 +39,9 @@ type server struct {
 
 // assignCores gives the node an equal share of the cores, so that its catch-up takes none from the others. The
 // generator counts as one more node. Without a core for each, all share all cores.
-func (s *server) assignCores(nodeCount int) error {
+func (s *server) assignCores(nodeCount int) (processorCount int, err error) {
 	if err := unix.SchedGetaffinity(0, &s.cores); err != nil {
-		return fmt.Errorf("read the CPU affinity: %w", err)
+		return 0, fmt.Errorf("read the CPU affinity: %w", err)
 	}
 	coreCount := s.cores.Count()
 	shareCount := coreCount / (nodeCount + 1)
@@ -53,8 +53,7 @@ func (s *server) assignCores(nodeCount int) error {
 			rank++
 		}
 	}
-	s.arguments = append(s.arguments, "--max-procs", fmt.Sprint(cmp.Or(shareCount, 2)))
-	return nil
+	return cmp.Or(shareCount, 2), nil
 }
 
 func (s *server) startProcess() error {
