@@ -1,6 +1,7 @@
 package quirebackend_test
 
 import (
+	"errors"
 	"fmt"
 	"sync"
 	"testing"
@@ -147,6 +148,34 @@ func TestAuditStaysExactThroughAPowerCut(t *testing.T) {
 		t.Logf("%d failures, %d unknown outcomes, longest commit gap %v ms", report.FailedCount, report.UnknownOutcomeCount, report.LongestCommitGap)
 		if report.FailedCount == 0 || report.LongestCommitGap < 1900 {
 			t.Error("the report does not show the outage")
+		}
+	})
+}
+
+func TestSharedFoldersWithTraces(t *testing.T) {
+	testLoadedCluster(t, func(t *testing.T, cluster *testcluster.Cluster, backend *quirebackend.Backend) {
+		if indexes, err := workload.WaitForIndexes(t.Context(), backend, time.Second); err != nil || indexes.PartitionCount == 0 || indexes.RebalancedSeconds != nil {
+			t.Fatalf("the wait for the indexes returned %+v and %v, expected partitions and a timeout of the rebalancing", indexes, err)
+		}
+		options, reports, errs := getRunOptions(100, 2*time.Second), make([]*workload.Report, 2), make([]error, 2)
+		options.SharesFolders, options.TraceShare, options.StartAt = true, 1, time.Now().Add(3*time.Second)
+		var parts sync.WaitGroup
+		for index := range reports {
+			partOptions, partBackend := options, quirebackend.New(cluster.Connect())
+			partOptions.Part = workload.Part{Index: index, Count: len(reports)}
+			parts.Go(func() { reports[index], errs[index] = workload.Run(t.Context(), partBackend, partOptions) })
+		}
+		parts.Wait()
+		if err := errors.Join(errs...); err != nil {
+			t.Fatal(err)
+		}
+		report, err := workload.MergeReports(reports)
+		if err != nil || !report.AuditOK || report.SucceededCount < 150 {
+			t.Fatalf("merging returned %+v and %v", report, err)
+		}
+		checkNoFailures(t, report)
+		if report.TypicalTrace == nil || report.TypicalTrace.Count != float64(report.SucceededCount)/2 {
+			t.Errorf("the typical trace is %+v, expected half of %d transactions", report.TypicalTrace, report.SucceededCount)
 		}
 	})
 }
