@@ -5,6 +5,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/palisade-docs/quire/internal/base/daterecord"
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
@@ -13,28 +15,47 @@ import (
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
+// maxDateScanCount is the number of pages of date records that a purge holds at a time.
+const maxDateScanCount = 4
+
 // replaceDateRecords removes the names and digests of the purged objects under prefix from the S3 date records. Their keys
 // are hashes, so it lists all. An S3 gateway of release 0.6.0 would ignore the daterecord.PurgedDates.
 func (s *Service) replaceDateRecords(ctx context.Context, prefix string) error {
 	if topology.GetClusterVersion(s.view.GetState().Map.ClusterMap) < release.ClusterVersion7 {
 		return nil
 	}
-	for list := (&quirev1.List{Prefix: daterecord.Prefix, Recursive: true, Limit: maxPageItemCount}); ; {
+	scans, ctx := errgroup.WithContext(ctx)
+	scans.SetLimit(maxDateScanCount)
+	for _, digit := range "0123456789abcdef" {
+		scans.Go(func() error { return s.replaceListedRecords(ctx, prefix, daterecord.Prefix+string(digit)) })
+	}
+	return scans.Wait()
+}
+
+// replaceListedRecords is replaceDateRecords for the hidden keys under listedPrefix.
+func (s *Service) replaceListedRecords(ctx context.Context, prefix, listedPrefix string) error {
+	var records []daterecord.Record
+	for list := (&quirev1.List{Prefix: listedPrefix, Recursive: true, Limit: maxPageItemCount}); ; {
 		listing, err := s.gateway.Read(ctx, &quirev1.ReadRequest{Lists: []*quirev1.List{list}})
 		if err != nil {
 			return err
 		}
-		var records []daterecord.Record
 		for _, entry := range listing.Lists[0].Entries {
 			if record := daterecord.ParseRecord(entry.Metadata); strings.HasPrefix(record.Key, prefix) && validateKey(record.Key) == nil {
 				records = append(records, record)
 			}
 		}
-		if len(records) > 0 {
-			err = s.commitDateRecords(ctx, prefix, records)
+		// Each commit leaves its own daterecord.PurgedDates, so the records of several pages share one.
+		list.Start = listing.Lists[0].NextStart
+		for len(records) >= maxPageItemCount || len(records) > 0 && len(list.Start) == 0 {
+			count := min(len(records), maxPageItemCount)
+			if err := s.commitDateRecords(ctx, prefix, records[:count]); err != nil {
+				return err
+			}
+			records = records[count:]
 		}
-		if list.Start = listing.Lists[0].NextStart; err != nil || len(list.Start) == 0 {
-			return err
+		if len(list.Start) == 0 {
+			return nil
 		}
 	}
 }

@@ -59,3 +59,27 @@ func TestRestoreOfAPrefixDelaysTheRemovalOfNoDateRecord(t *testing.T) {
 		}
 	})
 }
+
+func TestPurgeReplacesSeveralPagesOfDateRecords(t *testing.T) {
+	runWithClockFixture(t, func(f *clockFixture) {
+		const recordCount = 2500
+		f.requireSuccess(f.server.callers.root.Transact(f.Context(), func(tx *quire.Tx) error {
+			for version := range quire.Version(recordCount) {
+				for _, key := range []string{"acme/purged/key", "acme/other/key"} {
+					record := daterecord.Record{Key: key, Version: version, Second: time.Now().Unix()}
+					tx.Put(record.FormatKey(), nil, quire.WithMetadata(record.FormatMetadata()))
+				}
+			}
+			return nil
+		}))
+		f.requireSuccess(f.client.Purge(f.Context(), "acme/purged/"))
+		countsByKey := map[string]int{}
+		for item, err := range f.client.Scan(f.Context(), daterecord.Prefix, quire.Recursive()) {
+			f.requireSuccess(nil, err)
+			countsByKey[daterecord.ParseRecord(item.Metadata).Key]++
+		}
+		if len(countsByKey) != 2 || countsByKey["acme/other/key"] != recordCount || countsByKey[""] != 3 {
+			f.Errorf("the record counts by key are %v, expected %d of the other key and 3 without a key", countsByKey, recordCount)
+		}
+	})
+}
