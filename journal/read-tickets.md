@@ -15,11 +15,14 @@ and with a new ticket for each pin, a purge within its lag of a second would lea
 
 **Reads without a ticket** must know every acknowledged purge. With `history_snapshot` they come from clients of 0.6.0 and from the S3 gateway's grouped writes, which state a snapshot to save a round.
 So the purge waits instead of the reads: a gateway reuses a read round for 250 ms from its start, and a purge answers 300 ms after its commit. That is at most four rounds a second on an idle gateway.
-The table of recent writes then usually shows that no purge lies between, and the read keeps its cache and waits for no later commit. This assumes that a monotonic clock runs during a pause.
-If a virtual machine's does not, that node can serve such a read for up to 250 ms after it resumes. Without `history_snapshot`, erasures apply too. A put into a suspended bucket is one and cannot wait, so that read takes a round.
+The table of recent writes then usually shows that no purge lies between, and the read keeps its cache and waits for no later commit. The lease ends by either the monotonic or the wall clock,
+like that of confirmed versions, so a suspend ends it too. Without `history_snapshot`, erasures apply too. A put into a suspended bucket is one and cannot wait, so that read takes a round.
 
 **Why `history_snapshot` still limits erasures.** Otherwise every put into a suspended bucket would end the listings and backups of 0.6.0.
 
 **Upgrade.** A node of 0.6.0 refuses an unknown field, so tickets begin at cluster version 7. Until then a stated `history_snapshot` is trusted, as before. The guesses are deleted in both cases.
+
+**What the tests found.** A batched fresh read reaches the handler with its snapshot filled in, and so looked like a new read of the past: S3 heads beside erasures got 503. It now gets a ticket first.
+The fault tests read from a partitioned node like an open snapshot. Without a ticket every such read was refused, which one of them noticed, and which made the others check less. They now sign one.
 
 **Not covered.** A watch that resumes before a purge lists names and attributes until the change journal expires. A search answers at the version of its index. A read with `min_snapshot` asks for a stale state, and can get one from a lagging home.

@@ -6,12 +6,14 @@ import (
 	"slices"
 	"time"
 
+	"github.com/palisade-docs/quire/internal/base/clock"
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/release"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/data/shard"
 	"github.com/palisade-docs/quire/internal/rpc/api"
+	"github.com/palisade-docs/quire/internal/rpc/auth"
 )
 
 // A read at a stated snapshot applies every purge that was acknowledged before it began. Only a ticket exempts it: that is
@@ -27,19 +29,19 @@ const (
 
 // purgeLease is the result of a read round.
 type purgeLease struct {
-	version   keyspace.Version
-	startTime time.Time
+	version keyspace.Version
+	start   clock.Instant
 }
 
 // ChoosePurgeVersion returns a version at or above every acknowledged purge. Most calls need no read round.
 func (g *Gateway) ChoosePurgeVersion(ctx context.Context) (keyspace.Version, error) {
-	if lease := g.purgeLease.Load(); lease != nil && time.Since(lease.startTime) < purgeLeaseDuration && g.shards.isOwnVersion(lease.version) {
+	if lease := g.purgeLease.Load(); lease != nil && g.config.Clock.GetAge(lease.start) < purgeLeaseDuration && g.shards.isOwnVersion(lease.version) {
 		return lease.version, nil
 	}
-	startTime := time.Now()
+	start := g.config.Clock.ReadInstant()
 	version, err := g.ChooseSnapshot(ctx, 0)
 	if err == nil {
-		g.purgeLease.Store(&purgeLease{version, startTime})
+		g.purgeLease.Store(&purgeLease{version, start})
 	}
 	return version, err
 }
@@ -54,9 +56,18 @@ func (g *Gateway) issueTicket(version keyspace.Version) []byte {
 	if version == 0 || !g.hasTickets() {
 		return nil
 	}
+	return g.sealer.signTicket(version)
+}
+
+// SignTicket returns the read_ticket that a node with secrets issues for version.
+func SignTicket(secrets auth.Secrets, version keyspace.Version) []byte {
+	return (&descriptorSealer{getSecrets: func() auth.Secrets { return secrets }}).signTicket(version)
+}
+
+func (s *descriptorSealer) signTicket(version keyspace.Version) []byte {
 	// No descriptor has a seal with an empty key.
 	ticket := binary.LittleEndian.AppendUint64(make([]byte, 0, ticketBytes), version)
-	return binary.LittleEndian.AppendUint64(ticket, computeSeal(g.sealer.getKeys()[0], version, "", nil, nil))
+	return binary.LittleEndian.AppendUint64(ticket, computeSeal(s.getKeys()[0], version, "", nil, nil))
 }
 
 // openTicket returns the argument of issueTicket, or 0 unless ticket is authentic and the read window or a pin keeps its version.

@@ -9,7 +9,9 @@ import (
 	"time"
 
 	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/gateway"
 	"github.com/palisade-docs/quire/internal/rpc/api"
+	"github.com/palisade-docs/quire/internal/rpc/auth"
 	"github.com/palisade-docs/quire/internal/testing/scenario"
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
 )
@@ -74,8 +76,9 @@ func (f *unrecordedFixture) requireValuesOrRefusal(index int, version uint64, ex
 		return false
 	}
 	defer client.Close()
-	// Like a snapshot that is already open, this one asks no leader for later erasures, so only the node's own checks can refuse it.
-	snapshot, err := client.SnapshotAt(api.WithHistorySnapshot(f.t.Context(), version), version)
+	// Like a snapshot that is already open, this one asks no leader for later erasures and purges, so only the node's own checks can refuse it.
+	ctx := api.WithReadTicket(f.t.Context(), gateway.SignTicket(auth.DeriveSecrets(client.GetClusterID()), version))
+	snapshot, err := client.SnapshotAt(api.WithHistorySnapshot(ctx, version), version)
 	if err != nil {
 		return false
 	}
