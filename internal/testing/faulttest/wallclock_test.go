@@ -33,7 +33,10 @@ var allowedWallClockUses = map[string]string{
 	"objectversions.go":                          "sends and reports commit times",
 	"internal/data/retention/table.go":           "formats a commit time",
 	"internal/gateway/historyservice/service.go": "reports the change time",
-	"internal/gateway/publicapi/retention.go":    "parses a stated commit time",
+
+	"internal/gateway/historyservice/purgeddates.go": "groups the date records of purged objects",
+
+	"internal/gateway/publicapi/retention.go": "parses a stated commit time",
 
 	"decode.go":  "reports the write time",
 	"history.go": "reports the time of a version gap",
@@ -59,6 +62,7 @@ var allowedWallClockUses = map[string]string{
 	"internal/tools/s3gateway/daterecords.go":    "records the dates that responses state, for date conditions",
 	"internal/tools/s3gateway/dateperiods.go":    "records the periods of the dates that responses state, for date conditions",
 	"internal/base/keyspace/dateperiods.go":      "computes the period of a date, for date conditions",
+	"internal/base/daterecord/daterecord.go":     "encodes the dates that responses state, for date conditions",
 	"internal/tools/s3gateway/documents.go":      "formats dates",
 	"internal/tools/s3gateway/historystart.go":   "compares dates with those of the versions that a restore has dropped",
 	"internal/tools/s3gateway/multipart.go":      "orders the ids of one key's uploads for their listing",
