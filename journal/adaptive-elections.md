@@ -66,3 +66,7 @@ Two more runs are void: the shell that had started them exited, and its SIGHUP k
 
 With 40 ms added to the leader at 300/s, the slowest transaction still takes 1.0 to 1.5 s in 20 runs. A window of 450 ms instead of 650 for round trips gave 0.8 to 1.4 s,
 and marked healthy nodes in two tests, so it stays. The wait is in the queues of the busiest folders.
+At the 50/s of `TestFailureOfOneNodeDelaysTransactionsBriefly`, 3 of 42 runs exceeded 1 s, with at most 1,147 ms, so that test still allows 1.5 s.
+
+After a kill of the leader of three, 4 of 830 simulated runs had a transaction of 309 to 340 ms, above that test's 300 ms, although the election took under 90 ms in each.
+None of 879 runs before this work had one, nor any of 346 just after it. The cause is not known.
