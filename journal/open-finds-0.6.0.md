@@ -1,6 +1,6 @@
 # Open finds, costs and checks of the fixes after 0.5.0
 
-Model-made testers tried each group of fixes on real processes. The README lists the open bugs that have an expected-failure test. Leads and gaps without one are here.
+Model-made testers tried each group of fixes on real processes. [Known issues](../docs/known-issues.md) lists the open bugs that have an expected-failure test. Leads and gaps without one are here.
 
 About one fix in three was broken by its first tester, often with a regression, and several of the corrections were broken again. Fixes that refuse more, or that guess, did so most.
 The [batched revert](bugs/bug-L97-stopped-revert-loses-moved-objects.md) and the [wrong replicas](bugs/bug-L87-two-wrong-replicas.md) each gave a new find in every round.

@@ -2,7 +2,7 @@
 
 A model wrote this review. It had written none of the tests or code under review. The changes that it made itself are
 listed at the end, and nobody else has checked them.
-Each section gives the test names and verdicts of its time. The [README](../README.md#known-issues) lists the bugs that are open now.
+Each section gives the test names and verdicts of its time. [Known issues](../docs/known-issues.md) lists the bugs that are open now.
 
 ## Tests that were changed after a failure
 

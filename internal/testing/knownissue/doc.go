@@ -1,4 +1,4 @@
-// Package knownissue marks a test of an open bug as expected to fail.
+// Package knownissue marks a test as expected to fail. It shows a bug of docs/known-issues.md, or a limit that its own page documents.
 //
 // Such a test has a name that starts with TestKnownIssue, and asserts the right behavior like any other:
 //

@@ -17,7 +17,7 @@ const (
 
 	resultExpectedFailure = "fails as expected"
 	resultOtherFailure    = "fails with another message"
-	resultPass            = "PASSES: if its bug is fixed, remove ExpectFailure and the entry in README.md"
+	resultPass            = "PASSES: if its bug is fixed, remove ExpectFailure and what docs/ says about it"
 )
 
 var panicPattern = regexp.MustCompile(`(?m)^(panic|fatal error): .*`)
