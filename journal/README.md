@@ -94,6 +94,7 @@ Figures and names of tests here are history, taken at the commit that added them
 - [History that is never written](deferred-checkpoints.md)
 - [The time that a returning node needs](restart-time.md)
 - [Catching up from the journals of peers](journal-catch-up.md)
+- [Copying the current state first](current-state-first.md)
 - [An erasure that ends when it is verified](verified-erasure.md)
 - [Range transfer](range-transfer.md)
 - [Reads through a gateway, or directly from replicas](direct-reads.md)

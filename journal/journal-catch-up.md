@@ -23,3 +23,10 @@ from each chosen peer, merges the streams by version, and applies the result lik
 | Always replay | Rejected. Ten minutes of overwrites of a small range can be a hundred times its size. The replica extrapolates from its first pages, and reseeds if that costs less |
 
 A journal may now take an eighth of the disk, up to four times the memory, instead of 4 GiB. The second bound is for the blocks' filters, which stay in memory.
+
+**Measured**, one run, with three processes, 500,000 objects and a limit of 300,000 commits instead of a million, on a machine with a load average of 67 on 32 cores.
+A replica that had missed 433,000 commits replayed 905 MB, and the cluster was healthy 16.8 s after its start, while 3,948 of 4,000 transactions/s committed.
+That is about 35,000 commits/s, and no stage used more than half a core. With a read window of 20 s instead of 2 minutes, the replica chose to reseed after 4 MB, and was healthy after 8.5 s.
+
+The first guess was that a reseeded byte costs four replayed ones. With the [new import](current-state-first.md) both run at 50 to 65 MB/s, so the factor is now 2.
+No replay of 1.2 million commits was run: the disk had no room for it.

@@ -104,6 +104,22 @@ func (c *reconciler) importBatch(ctx context.Context, offers []*probe) error {
 	if err != nil {
 		return err
 	}
+	importOffers := c.importInKeyOrder
+	if c.canImportInStages() {
+		importOffers = c.importInStages
+	}
+	if err := importOffers(ctx, offers, through); err != nil {
+		return err
+	}
+	c.backfillSignal.Send()
+	if durable, _, _ := c.getDurableState(); durable.CoversSet(batch.Intersect(c.ranges.Load().held)) {
+		return nil
+	}
+	return ignoreBlockedCheckpoint(c.writeCheckpoint(ctx))
+}
+
+// importInKeyOrder is importInStages for sources of release 0.6.0, which export all versions of one key after the other.
+func (c *reconciler) importInKeyOrder(ctx context.Context, offers []*probe, through keyspace.Version) error {
 	deadline := time.Now().Add(maxBatchDuration)
 	for _, offer := range offers {
 		for index := 0; index < len(offer.held) && time.Now().Before(deadline) && c.canImport(); index++ {
@@ -116,11 +132,7 @@ func (c *reconciler) importBatch(ctx context.Context, offers []*probe) error {
 			}
 		}
 	}
-	c.backfillSignal.Send()
-	if durable, _, _ := c.getDurableState(); durable.CoversSet(batch.Intersect(c.ranges.Load().held)) {
-		return nil
-	}
-	return ignoreBlockedCheckpoint(c.writeCheckpoint(ctx))
+	return nil
 }
 
 // transfer is the state of one import from one source.

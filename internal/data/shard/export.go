@@ -111,7 +111,13 @@ func (r *Replica) exportPage(ctx context.Context, scope exportScope, cursor stor
 	if err := r.waitForVersion(ctx, scope.through); err != nil {
 		return nil, false, err
 	}
-	check := func(state *rangeState) error { return r.checkRange(state, scope.keyRange, scope.through) }
+	check := func(state *rangeState) error {
+		// A range that is only current lacks old values, whose chunks a collection must keep.
+		if !state.held.Covers(scope.keyRange) {
+			return r.newNotHeldError(scope.keyRange)
+		}
+		return r.checkRange(state, scope.keyRange, scope.through)
+	}
 	if scope.isRows {
 		check = func(state *rangeState) error { return r.retained.checkRows(state, scope.keyRange) }
 	}

@@ -29,8 +29,9 @@ const (
 	// replayPageCount times Options.TransferPageBytes is divided among the pages of the streams. A page has at least
 	// 1/replayPageCount of that option.
 	replayPageCount = 4
-	// reseedCostFactor is the cost of a byte of a reseeding in bytes of a replay. A reseeding also needs a backfill.
-	reseedCostFactor = 4
+	// reseedCostFactor is the cost of a byte of a reseeding in bytes of a replay. Both run at about the same speed, but
+	// a reseeding gives up a copy, and is followed by a checkpoint and a backfill.
+	reseedCostFactor = 2
 	// maxSourceFailureCount failed reads exclude a peer from the next plan.
 	maxSourceFailureCount = 3
 )

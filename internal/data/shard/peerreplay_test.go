@@ -3,6 +3,7 @@ package shard
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -86,6 +87,26 @@ func TestReplicaBelowTheFeedFloorReplaysTheJournalsOfItsPeers(t *testing.T) {
 		c.startNode(1, c.cutPower(1))
 		c.checkCatchUp(false)
 		c.checkChanges(1, keyspace.InitialVersion)
+	})
+}
+
+func TestReplayAppliesARestoreOfHistory(t *testing.T) {
+	runLatestCluster(t, 3, []shardSpec{newShard("", 1, 2), newShard("c", 3)}, func(t *testing.T, c *testCluster) {
+		c.setRetention("a", 3_600_000)
+		disk := c.missCommits(20)
+		startVersion := c.put(keyspace.HistoryImportKey, "import")
+		c.commitRandomly(30)
+		c.commit(object.Mutation{Key: keyspace.HistoryImportKey})
+		c.fillAndTruncate(30)
+		c.startNode(1, disk)
+		c.checkCatchUp(false)
+		rows, expected := c.listRows(1, keyspace.NewPrefixRange("a")), c.listRows(2, keyspace.NewPrefixRange("a"))
+		if restore := c.replicas[1].retentions.GetImport(); restore.GetStartVersion() != startVersion || restore.GetIsInProgress() {
+			t.Errorf("the import is %v, expected one that began at version %d and has ended", restore, startVersion)
+		}
+		if !storetest.AreEntriesEqual(rows, expected) || slices.ContainsFunc(rows, func(row object.Entry) bool { return row.Version < startVersion }) {
+			t.Errorf("node 1 has %d rows, expected the %d after the restore", len(rows), len(expected))
+		}
 	})
 }
 

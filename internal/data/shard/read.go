@@ -71,7 +71,7 @@ func newTooOldError(version, floor keyspace.Version) error {
 
 // checkRange returns an error unless state can serve keyRange at version.
 func (r *Replica) checkRange(state *rangeState, keyRange keyspace.Range, version keyspace.Version) error {
-	if !state.held.Covers(keyRange) {
+	if !state.held.Covers(keyRange) && (version < state.currentVersion || !state.current.Covers(keyRange)) {
 		return r.newNotHeldError(keyRange)
 	}
 	if floor := state.floors.GetMax(keyRange); version < floor {
@@ -168,9 +168,13 @@ func (r *Replica) getLiveEntries(version keyspace.Version, scope HistoryScope, e
 	return r.checkLiveEntries(version, scope, entries)
 }
 
-// findHeldEnd returns the end of the held range that contains key, or "" if key is not held. The ranges of getRefusedRanges count as not held.
+// findHeldEnd returns the end of the held or current range that contains key, or "" if there is none. It omits the ranges of getRefusedRanges.
 func (r *Replica) findHeldEnd(key string) string {
-	held := r.ranges.Load().held
+	state := r.ranges.Load()
+	held := state.held
+	if len(state.current) > 0 && !held.Contains(key) {
+		held = state.current
+	}
 	if refused := r.getRefusedRanges(); len(refused) > 0 {
 		held = held.Subtract(refused)
 	}

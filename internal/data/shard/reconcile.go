@@ -22,8 +22,8 @@ const (
 	reconcileWarningDelay = time.Minute
 )
 
-// reconciler moves the held ranges toward the assigned ones. After recovery, only its goroutine
-// changes the held and tracked ranges.
+// reconciler moves the held ranges toward the assigned ones. After recovery, only its goroutine, and the
+// imports for which that waits, change the held and tracked ranges.
 type reconciler struct {
 	*Replica
 	clusterMap *topology.Map
@@ -205,6 +205,9 @@ func findFillableGaps(peerGaps, starts versionmap.Map, maxEnd keyspace.Version) 
 
 // stopHolding ends the reads of ranges. The caller holds writeLock.
 func (c *reconciler) stopHolding(ranges keyspace.RangeSet) {
+	for owner, granted := range c.leases {
+		c.leases[owner] = lease{ranges: granted.ranges.Subtract(ranges), expiry: granted.expiry}
+	}
 	c.updateRanges(func(next *rangeState) {
 		next.held = next.held.Subtract(ranges)
 		next.dropCount++

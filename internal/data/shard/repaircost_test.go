@@ -16,7 +16,7 @@ import (
 // A range counts as held only with every version of the read window, so the time of a repair follows the write rate.
 func TestKnownIssueRepairCopiesOldVersionsBeforeItHoldsARange(t *testing.T) {
 	knownissue.ExpectFailure(t, "times the live data")
-	runCluster(t, 2, []shardSpec{newShard("", 1)}, func(t *testing.T, c *testCluster) {
+	runLatestCluster(t, 2, []shardSpec{newShard("", 1)}, func(t *testing.T, c *testCluster) {
 		const overwriteCount, maxRatio = 200, 20
 		var value string
 		for range overwriteCount {

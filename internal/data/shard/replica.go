@@ -71,7 +71,10 @@ type rangeState struct {
 	floors versionmap.Map
 	// importSources has, in place of a version, the id of the node from which this process imported each key.
 	importSources versionmap.Map
-	// dropCount rises whenever held loses a range.
+	// current has the ranges of the running import that have their values at currentVersion. It is a subset of tracked.
+	current        keyspace.RangeSet
+	currentVersion keyspace.Version
+	// dropCount rises whenever held or current loses a range.
 	dropCount uint64
 }
 

@@ -38,6 +38,7 @@ func (r *Replica) registerHandlers() {
 	probeMethod.Handle(r.env.Server, r.handleProbe)
 	changesMethod.Handle(r.env.Server, r.handleReadChanges)
 	readJournalMethod.Handle(r.env.Server, r.handleReadJournal)
+	transferMethod.Handle(r.env.Server, r.handleTransfer)
 	exportMethod.Handle(r.env.Server, r.handleExport)
 	readRetentionsMethod.Handle(r.env.Server, r.handleReadRetentions)
 	queryHistoryMethod.Handle(r.env.Server, r.retained.handleQuery)

@@ -114,6 +114,31 @@ var defects = []defect{
 		"data/collector", "TestBarrier", `has passed`,
 	},
 	{
+		"serve_old_reads_without_their_history",
+		"data/shard/read.go", "version < state.currentVersion || ", "",
+		"data/shard", "TestRangeWithIncompleteHistoryServesOnlyCurrentReads", `the pinned \w+ has returned`,
+	},
+	{
+		"export_a_range_without_its_history",
+		"data/shard/export.go", "if !state.held.Covers(scope.keyRange) {", "if false {",
+		"data/shard", "TestRangeWithIncompleteHistoryServesOnlyCurrentReads", `the export has returned`,
+	},
+	{
+		"continue_a_transfer_without_its_lease",
+		"data/shard/transfersource.go", "!granted.ranges.CoversSet(ranges) || ", "",
+		"data/shard", "TestImportStartsAgainAfterARestartOfItsSource", `has continued the transfer`,
+	},
+	{
+		"omit_the_open_segment_from_a_transfer",
+		"data/shard/store/pagestore/historytransfer.go", "s.history.sealSegment()", "",
+		"data/shard/store/pagestore", "TestRangesImportedInStagesMatchPebbleStore", `differ|Get at version`,
+	},
+	{
+		"hold_a_range_without_its_old_values",
+		"data/shard/stagedimport.go", "histories.ImportHistory(part)", "histories.ImportHistory(part[:0])",
+		"testing/retentiontest", "TestIncompleteReplicaLosesNoPinnedBody", `returns another body`,
+	},
+	{
 		"delete_group_without_handoff",
 		"data/blob/reconcile.go", "if err := h.handOffGroup(ctx, group, state); err != nil {", "if err := ctx.Err(); err != nil {",
 		"testing/healtest", "TestRepairFromOldImageKeepsTheOnlyCopy", `no successful read`,

@@ -1236,6 +1236,190 @@ func (x *ExportResponse) GetUnpacedBytes() uint64 {
 	return 0
 }
 
+// TransferRequest reads one page of the values at a version, or of the old values before it. It needs the lease that a probe
+// has granted for its ranges, and renews that. It requires cluster version 7.
+type TransferRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// One range, unless is_history.
+	Ranges     []*topologypb.KeyRange `protobuf:"bytes,1,rep,name=ranges,proto3" json:"ranges,omitempty"`
+	Through    uint64                 `protobuf:"varint,2,opt,name=through,proto3" json:"through,omitempty"`
+	LeaseOwner uint64                 `protobuf:"varint,3,opt,name=lease_owner,json=leaseOwner,proto3" json:"lease_owner,omitempty"`
+	IsHistory  bool                   `protobuf:"varint,4,opt,name=is_history,json=isHistory,proto3" json:"is_history,omitempty"`
+	// The fields of a store.HistoryCursor.
+	CursorPosition uint64 `protobuf:"varint,5,opt,name=cursor_position,json=cursorPosition,proto3" json:"cursor_position,omitempty"`
+	CursorEnd      uint64 `protobuf:"varint,6,opt,name=cursor_end,json=cursorEnd,proto3" json:"cursor_end,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *TransferRequest) Reset() {
+	*x = TransferRequest{}
+	mi := &file_internal_data_shard_shardpb_shard_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TransferRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TransferRequest) ProtoMessage() {}
+
+func (x *TransferRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_data_shard_shardpb_shard_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TransferRequest.ProtoReflect.Descriptor instead.
+func (*TransferRequest) Descriptor() ([]byte, []int) {
+	return file_internal_data_shard_shardpb_shard_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *TransferRequest) GetRanges() []*topologypb.KeyRange {
+	if x != nil {
+		return x.Ranges
+	}
+	return nil
+}
+
+func (x *TransferRequest) GetThrough() uint64 {
+	if x != nil {
+		return x.Through
+	}
+	return 0
+}
+
+func (x *TransferRequest) GetLeaseOwner() uint64 {
+	if x != nil {
+		return x.LeaseOwner
+	}
+	return 0
+}
+
+func (x *TransferRequest) GetIsHistory() bool {
+	if x != nil {
+		return x.IsHistory
+	}
+	return false
+}
+
+func (x *TransferRequest) GetCursorPosition() uint64 {
+	if x != nil {
+		return x.CursorPosition
+	}
+	return 0
+}
+
+func (x *TransferRequest) GetCursorEnd() uint64 {
+	if x != nil {
+		return x.CursorEnd
+	}
+	return 0
+}
+
+type TransferResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Packed entries in the order of their keys.
+	Entries []byte `protobuf:"bytes,1,opt,name=entries,proto3" json:"entries,omitempty"`
+	IsDone  bool   `protobuf:"varint,2,opt,name=is_done,json=isDone,proto3" json:"is_done,omitempty"`
+	// As in ExportResponse.
+	UnpacedBytes uint64 `protobuf:"varint,3,opt,name=unpaced_bytes,json=unpacedBytes,proto3" json:"unpaced_bytes,omitempty"`
+	// With is_history: for each entry, the number of versions for which it was current.
+	Durations      []uint64 `protobuf:"varint,4,rep,packed,name=durations,proto3" json:"durations,omitempty"`
+	CursorPosition uint64   `protobuf:"varint,5,opt,name=cursor_position,json=cursorPosition,proto3" json:"cursor_position,omitempty"`
+	CursorEnd      uint64   `protobuf:"varint,6,opt,name=cursor_end,json=cursorEnd,proto3" json:"cursor_end,omitempty"`
+	// With the last page of the history: an encoded version map of the floors of the ranges.
+	Floors        []byte `protobuf:"bytes,7,opt,name=floors,proto3" json:"floors,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TransferResponse) Reset() {
+	*x = TransferResponse{}
+	mi := &file_internal_data_shard_shardpb_shard_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TransferResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TransferResponse) ProtoMessage() {}
+
+func (x *TransferResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_data_shard_shardpb_shard_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TransferResponse.ProtoReflect.Descriptor instead.
+func (*TransferResponse) Descriptor() ([]byte, []int) {
+	return file_internal_data_shard_shardpb_shard_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *TransferResponse) GetEntries() []byte {
+	if x != nil {
+		return x.Entries
+	}
+	return nil
+}
+
+func (x *TransferResponse) GetIsDone() bool {
+	if x != nil {
+		return x.IsDone
+	}
+	return false
+}
+
+func (x *TransferResponse) GetUnpacedBytes() uint64 {
+	if x != nil {
+		return x.UnpacedBytes
+	}
+	return 0
+}
+
+func (x *TransferResponse) GetDurations() []uint64 {
+	if x != nil {
+		return x.Durations
+	}
+	return nil
+}
+
+func (x *TransferResponse) GetCursorPosition() uint64 {
+	if x != nil {
+		return x.CursorPosition
+	}
+	return 0
+}
+
+func (x *TransferResponse) GetCursorEnd() uint64 {
+	if x != nil {
+		return x.CursorEnd
+	}
+	return 0
+}
+
+func (x *TransferResponse) GetFloors() []byte {
+	if x != nil {
+		return x.Floors
+	}
+	return nil
+}
+
 type UsageRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Version uint64                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
@@ -1249,7 +1433,7 @@ type UsageRequest struct {
 
 func (x *UsageRequest) Reset() {
 	*x = UsageRequest{}
-	mi := &file_internal_data_shard_shardpb_shard_proto_msgTypes[15]
+	mi := &file_internal_data_shard_shardpb_shard_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1261,7 +1445,7 @@ func (x *UsageRequest) String() string {
 func (*UsageRequest) ProtoMessage() {}
 
 func (x *UsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_shard_shardpb_shard_proto_msgTypes[15]
+	mi := &file_internal_data_shard_shardpb_shard_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1274,7 +1458,7 @@ func (x *UsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageRequest.ProtoReflect.Descriptor instead.
 func (*UsageRequest) Descriptor() ([]byte, []int) {
-	return file_internal_data_shard_shardpb_shard_proto_rawDescGZIP(), []int{15}
+	return file_internal_data_shard_shardpb_shard_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *UsageRequest) GetVersion() uint64 {
@@ -1317,7 +1501,7 @@ type UsageResponse struct {
 
 func (x *UsageResponse) Reset() {
 	*x = UsageResponse{}
-	mi := &file_internal_data_shard_shardpb_shard_proto_msgTypes[16]
+	mi := &file_internal_data_shard_shardpb_shard_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1329,7 +1513,7 @@ func (x *UsageResponse) String() string {
 func (*UsageResponse) ProtoMessage() {}
 
 func (x *UsageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_shard_shardpb_shard_proto_msgTypes[16]
+	mi := &file_internal_data_shard_shardpb_shard_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1342,7 +1526,7 @@ func (x *UsageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UsageResponse.ProtoReflect.Descriptor instead.
 func (*UsageResponse) Descriptor() ([]byte, []int) {
-	return file_internal_data_shard_shardpb_shard_proto_rawDescGZIP(), []int{16}
+	return file_internal_data_shard_shardpb_shard_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *UsageResponse) GetBytes() int64 {
@@ -1378,7 +1562,7 @@ type DifferenceRecord struct {
 
 func (x *DifferenceRecord) Reset() {
 	*x = DifferenceRecord{}
-	mi := &file_internal_data_shard_shardpb_shard_proto_msgTypes[17]
+	mi := &file_internal_data_shard_shardpb_shard_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1390,7 +1574,7 @@ func (x *DifferenceRecord) String() string {
 func (*DifferenceRecord) ProtoMessage() {}
 
 func (x *DifferenceRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_shard_shardpb_shard_proto_msgTypes[17]
+	mi := &file_internal_data_shard_shardpb_shard_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1403,7 +1587,7 @@ func (x *DifferenceRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DifferenceRecord.ProtoReflect.Descriptor instead.
 func (*DifferenceRecord) Descriptor() ([]byte, []int) {
-	return file_internal_data_shard_shardpb_shard_proto_rawDescGZIP(), []int{17}
+	return file_internal_data_shard_shardpb_shard_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *DifferenceRecord) GetDifferingRanges() []*topologypb.KeyRange {
@@ -1545,7 +1729,26 @@ const file_internal_data_shard_shardpb_shard_proto_rawDesc = "" +
 	"\x06floors\x18\x03 \x01(\fR\x06floors\x12:\n" +
 	"\bhorizons\x18\x04 \x03(\v2\x1e.quire.internal.retention.RuleR\bhorizons\x12'\n" +
 	"\x0fapplied_version\x18\x05 \x01(\x04R\x0eappliedVersion\x12#\n" +
-	"\runpaced_bytes\x18\x06 \x01(\x04R\funpacedBytes\"o\n" +
+	"\runpaced_bytes\x18\x06 \x01(\x04R\funpacedBytes\"\xee\x01\n" +
+	"\x0fTransferRequest\x129\n" +
+	"\x06ranges\x18\x01 \x03(\v2!.quire.internal.topology.KeyRangeR\x06ranges\x12\x18\n" +
+	"\athrough\x18\x02 \x01(\x04R\athrough\x12\x1f\n" +
+	"\vlease_owner\x18\x03 \x01(\x04R\n" +
+	"leaseOwner\x12\x1d\n" +
+	"\n" +
+	"is_history\x18\x04 \x01(\bR\tisHistory\x12'\n" +
+	"\x0fcursor_position\x18\x05 \x01(\x04R\x0ecursorPosition\x12\x1d\n" +
+	"\n" +
+	"cursor_end\x18\x06 \x01(\x04R\tcursorEnd\"\xe8\x01\n" +
+	"\x10TransferResponse\x12\x18\n" +
+	"\aentries\x18\x01 \x01(\fR\aentries\x12\x17\n" +
+	"\ais_done\x18\x02 \x01(\bR\x06isDone\x12#\n" +
+	"\runpaced_bytes\x18\x03 \x01(\x04R\funpacedBytes\x12\x1c\n" +
+	"\tdurations\x18\x04 \x03(\x04R\tdurations\x12'\n" +
+	"\x0fcursor_position\x18\x05 \x01(\x04R\x0ecursorPosition\x12\x1d\n" +
+	"\n" +
+	"cursor_end\x18\x06 \x01(\x04R\tcursorEnd\x12\x16\n" +
+	"\x06floors\x18\a \x01(\fR\x06floors\"o\n" +
 	"\fUsageRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
@@ -1573,7 +1776,7 @@ func file_internal_data_shard_shardpb_shard_proto_rawDescGZIP() []byte {
 	return file_internal_data_shard_shardpb_shard_proto_rawDescData
 }
 
-var file_internal_data_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_internal_data_shard_shardpb_shard_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_internal_data_shard_shardpb_shard_proto_goTypes = []any{
 	(*Checkpoint)(nil),          // 0: quire.internal.shard.Checkpoint
 	(*GetRequest)(nil),          // 1: quire.internal.shard.GetRequest
@@ -1590,33 +1793,36 @@ var file_internal_data_shard_shardpb_shard_proto_goTypes = []any{
 	(*RetentionsResponse)(nil),  // 12: quire.internal.shard.RetentionsResponse
 	(*ExportRequest)(nil),       // 13: quire.internal.shard.ExportRequest
 	(*ExportResponse)(nil),      // 14: quire.internal.shard.ExportResponse
-	(*UsageRequest)(nil),        // 15: quire.internal.shard.UsageRequest
-	(*UsageResponse)(nil),       // 16: quire.internal.shard.UsageResponse
-	(*DifferenceRecord)(nil),    // 17: quire.internal.shard.DifferenceRecord
-	(*topologypb.KeyRange)(nil), // 18: quire.internal.topology.KeyRange
-	(*retentionpb.Table)(nil),   // 19: quire.internal.retention.Table
-	(*retentionpb.Rule)(nil),    // 20: quire.internal.retention.Rule
+	(*TransferRequest)(nil),     // 15: quire.internal.shard.TransferRequest
+	(*TransferResponse)(nil),    // 16: quire.internal.shard.TransferResponse
+	(*UsageRequest)(nil),        // 17: quire.internal.shard.UsageRequest
+	(*UsageResponse)(nil),       // 18: quire.internal.shard.UsageResponse
+	(*DifferenceRecord)(nil),    // 19: quire.internal.shard.DifferenceRecord
+	(*topologypb.KeyRange)(nil), // 20: quire.internal.topology.KeyRange
+	(*retentionpb.Table)(nil),   // 21: quire.internal.retention.Table
+	(*retentionpb.Rule)(nil),    // 22: quire.internal.retention.Rule
 }
 var file_internal_data_shard_shardpb_shard_proto_depIdxs = []int32{
-	18, // 0: quire.internal.shard.Checkpoint.held_ranges:type_name -> quire.internal.topology.KeyRange
-	19, // 1: quire.internal.shard.Checkpoint.retentions:type_name -> quire.internal.retention.Table
-	18, // 2: quire.internal.shard.ChangesRequest.ranges:type_name -> quire.internal.topology.KeyRange
-	18, // 3: quire.internal.shard.ProbeRequest.ranges:type_name -> quire.internal.topology.KeyRange
-	18, // 4: quire.internal.shard.ProbeResponse.held_ranges:type_name -> quire.internal.topology.KeyRange
-	18, // 5: quire.internal.shard.ProbeResponse.assigned_ranges:type_name -> quire.internal.topology.KeyRange
-	18, // 6: quire.internal.shard.ProbeResponse.damaged_ranges:type_name -> quire.internal.topology.KeyRange
-	19, // 7: quire.internal.shard.ProbeResponse.retentions:type_name -> quire.internal.retention.Table
-	18, // 8: quire.internal.shard.JournalRequest.ranges:type_name -> quire.internal.topology.KeyRange
-	18, // 9: quire.internal.shard.ExportRequest.range:type_name -> quire.internal.topology.KeyRange
-	20, // 10: quire.internal.shard.ExportResponse.horizons:type_name -> quire.internal.retention.Rule
-	18, // 11: quire.internal.shard.DifferenceRecord.differing_ranges:type_name -> quire.internal.topology.KeyRange
-	18, // 12: quire.internal.shard.DifferenceRecord.lacking_ranges:type_name -> quire.internal.topology.KeyRange
-	18, // 13: quire.internal.shard.DifferenceRecord.sourceless_ranges:type_name -> quire.internal.topology.KeyRange
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	20, // 0: quire.internal.shard.Checkpoint.held_ranges:type_name -> quire.internal.topology.KeyRange
+	21, // 1: quire.internal.shard.Checkpoint.retentions:type_name -> quire.internal.retention.Table
+	20, // 2: quire.internal.shard.ChangesRequest.ranges:type_name -> quire.internal.topology.KeyRange
+	20, // 3: quire.internal.shard.ProbeRequest.ranges:type_name -> quire.internal.topology.KeyRange
+	20, // 4: quire.internal.shard.ProbeResponse.held_ranges:type_name -> quire.internal.topology.KeyRange
+	20, // 5: quire.internal.shard.ProbeResponse.assigned_ranges:type_name -> quire.internal.topology.KeyRange
+	20, // 6: quire.internal.shard.ProbeResponse.damaged_ranges:type_name -> quire.internal.topology.KeyRange
+	21, // 7: quire.internal.shard.ProbeResponse.retentions:type_name -> quire.internal.retention.Table
+	20, // 8: quire.internal.shard.JournalRequest.ranges:type_name -> quire.internal.topology.KeyRange
+	20, // 9: quire.internal.shard.ExportRequest.range:type_name -> quire.internal.topology.KeyRange
+	22, // 10: quire.internal.shard.ExportResponse.horizons:type_name -> quire.internal.retention.Rule
+	20, // 11: quire.internal.shard.TransferRequest.ranges:type_name -> quire.internal.topology.KeyRange
+	20, // 12: quire.internal.shard.DifferenceRecord.differing_ranges:type_name -> quire.internal.topology.KeyRange
+	20, // 13: quire.internal.shard.DifferenceRecord.lacking_ranges:type_name -> quire.internal.topology.KeyRange
+	20, // 14: quire.internal.shard.DifferenceRecord.sourceless_ranges:type_name -> quire.internal.topology.KeyRange
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_internal_data_shard_shardpb_shard_proto_init() }
@@ -1630,7 +1836,7 @@ func file_internal_data_shard_shardpb_shard_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_data_shard_shardpb_shard_proto_rawDesc), len(file_internal_data_shard_shardpb_shard_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

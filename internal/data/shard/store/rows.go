@@ -63,19 +63,28 @@ type RowStore interface {
 	HasSkippedWrites(keyRange keyspace.Range) bool
 }
 
+// ExportState returns the first entries of keyRange at version, which end after the one that reaches maxBytes.
+func ExportState(source Reader, keyRange keyspace.Range, version keyspace.Version, maxBytes int) (entries []object.Entry, isDone bool, err error) {
+	return collectEntries(func(visit Visitor) error { return source.Scan(version, keyRange, visit) }, maxBytes)
+}
+
 // ExportRows is Reader.Export for rows, whose versions ascend.
 func ExportRows(source Rows, keyRange keyspace.Range, through keyspace.Version, after Cursor, maxBytes int) (rows []object.Entry, isDone bool, err error) {
 	selection := RowSelection{Range: keyRange, Through: through, VerifiesIndexes: true}
 	if after.Key >= keyRange.Start {
 		selection.Range.Start, selection.StartAfter = after.Key, after.Version
 	}
+	return collectEntries(func(visit Visitor) error { return source.ScanRows(selection, visit) }, maxBytes)
+}
+
+func collectEntries(scan func(Visitor) error, maxBytes int) (entries []object.Entry, isDone bool, err error) {
 	maxBytes = max(maxBytes, 1)
-	err = source.ScanRows(selection, func(row object.Entry) string {
-		rows = append(rows, object.Entry{Key: strings.Clone(row.Key), Version: row.Version, Descriptor: slices.Clone(row.Descriptor)})
-		if maxBytes -= GetEntryBytes(row); maxBytes <= 0 {
+	err = scan(func(entry object.Entry) string {
+		entries = append(entries, object.Entry{Key: strings.Clone(entry.Key), Version: entry.Version, Descriptor: slices.Clone(entry.Descriptor)})
+		if maxBytes -= GetEntryBytes(entry); maxBytes <= 0 {
 			return keyspace.MaxBound
 		}
 		return ""
 	})
-	return rows, maxBytes > 0 && err == nil, err
+	return entries, maxBytes > 0 && err == nil, err
 }

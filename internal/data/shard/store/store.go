@@ -86,7 +86,7 @@ type Writer interface {
 	Apply(commits []object.Commit) error
 	// Import writes the next entries of an Export through the given version. Their range has been
 	// dropped, and since then has received only the earlier entries and commits above through.
-	// The entries of two exports are not interleaved. After ErrCorrupt, the caller drops the range of entries.
+	// Two exports are interleaved only if each has one entry for a key. After ErrCorrupt, the caller drops the range of entries.
 	Import(through keyspace.Version, entries []object.Entry) error
 	// DropRange removes every version in keyRange and resets its floors to 0.
 	DropRange(keyRange keyspace.Range) error

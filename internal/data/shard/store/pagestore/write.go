@@ -202,20 +202,26 @@ func (w *worker) editPage(p *page, edit func(editor) editor) (result editResult,
 	return result, err
 }
 
+// appendRecord adds the record that is being built to the history, and returns the next head of p.
+func (w *worker) appendRecord(p *page) link {
+	head, isSealed := w.history.appendRecord(w.records.finishRecord(), w.records.version, w.records.referencedFile)
+	if isSealed {
+		w.flushSignal.Send()
+	}
+	if p.run.addRecord(p.head, head.address, w.records.minStart, w.records.maxEnd, len(w.records.buffer)) {
+		w.history.addShortcut(head.address, p.run.buildShortcut(p.run.origin))
+	}
+	if cap(w.records.buffer) > maxPooledBytes {
+		w.records = recordBuilder{}
+	}
+	return head
+}
+
 // publishEdit publishes the new content of p and, if hasHistory is set, the record that is being built.
 func (w *worker) publishEdit(p *page, result editResult, hasHistory bool) error {
 	image := pageImage{data: result.content, size: len(result.content), head: p.head}
 	if hasHistory {
-		var isSealed bool
-		if image.head, isSealed = w.history.appendRecord(w.records.finishRecord(), w.records.version, w.records.referencedFile); isSealed {
-			w.flushSignal.Send()
-		}
-		if p.run.addRecord(p.head, image.head.address, w.records.minStart, w.records.maxEnd, len(w.records.buffer)) {
-			w.history.addShortcut(image.head.address, p.run.buildShortcut(p.run.origin))
-		}
-		if cap(w.records.buffer) > maxPooledBytes {
-			w.records = recordBuilder{}
-		}
+		image.head = w.appendRecord(p)
 	}
 	if bounds := w.chooseBounds(result); len(bounds) > 0 {
 		w.replacePages(w.dividePage(p, image, bounds)...)
