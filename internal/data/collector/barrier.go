@@ -5,11 +5,11 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/data/collector/collectorpb"
+	"github.com/palisade-docs/quire/internal/data/retention"
 )
 
 // A node that has rewritten its files could receive purged bytes again, from a repair or a move. So the leader first establishes
@@ -155,10 +155,9 @@ func (t *erasureTracker) listNotices(state *topology.State) []string {
 	if t.erasedTimeMs >= t.lastPurgeTimeMs || t.responses == nil {
 		return nil
 	}
-	formatTime := func(timeMs uint64) string { return time.UnixMilli(int64(timeMs)).UTC().Format(time.RFC3339) }
-	interval := "through " + formatTime(t.lastPurgeTimeMs)
+	interval := "through " + retention.FormatTime(t.lastPurgeTimeMs)
 	if t.erasedTimeMs > 0 {
-		interval = "after " + formatTime(t.erasedTimeMs) + " and " + interval
+		interval = "after " + retention.FormatTime(t.erasedTimeMs) + " and " + interval
 	}
 	return []string{fmt.Sprintf("the purges %s are pending, so their bytes may still be on disk; they wait for %s", interval, t.describeObstacle(state))}
 }
