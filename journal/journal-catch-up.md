@@ -28,5 +28,8 @@ A journal may now take an eighth of the disk, up to four times the memory, inste
 A replica that had missed 433,000 commits replayed 905 MB, and the cluster was healthy 16.8 s after its start, while 3,948 of 4,000 transactions/s committed.
 That is about 35,000 commits/s, and no stage used more than half a core. With a read window of 20 s instead of 2 minutes, the replica chose to reseed after 4 MB, and was healthy after 8.5 s.
 
+With 15 processes, 48 shards and 1,000 transactions/s, one zone of four storage nodes was paused for 85 s, past a limit of 50,000 commits and the repair delay. Each replayed 4 to 22 MB and was current
+within 1.2 s. The cluster was healthy after 8.6 s, no transaction failed, and the audit passed.
+
 The first guess was that a reseeded byte costs four replayed ones. With the [new import](current-state-first.md) both run at 50 to 65 MB/s, so the factor is now 2.
 No replay of 1.2 million commits was run: the disk had no room for it.

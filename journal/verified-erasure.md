@@ -23,8 +23,9 @@ A new node adopts the cluster's time, or each join would make an old purge pendi
 **Page bounds.** A bound is the start of the key that followed it at the split. Merging and splitting again would need both pages without history, which a busy neighbor never is.
 A bound instead moves within the gap between the two pages' live keys, if neither chain has a needed value of a key that changes its page. Empty pages join their predecessor.
 
-**A failure on the way.** The first test with a returning node found the purged names after the confirmation. The removal of a stale index directory was not synced,
-and the test reads what a crash would leave. The checks now sync the directories.
+**Failures on the way.** The first test with a returning node found the purged names after the confirmation. The removal of a stale index directory was not synced,
+and the test reads what a crash would leave. The checks now sync the directories. One of ten repetitions then found a name in a voter's tail marker, whose later sectors
+keep the entries of a larger predecessor. Both marker files are now replaced with the log's segments.
 
 **What remains.** The bounds of stripes and index partitions are in the cluster map, and may be the start of a purged name. A page bound stays if a key in its gap was
 removed within the read window. Damaged packs that may hide chunks are not rewritten.

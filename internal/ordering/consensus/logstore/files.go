@@ -75,6 +75,8 @@ func (f *Files) WriteBatch(batch *Batch) error {
 		if err := f.wal.RetireFiles(); err != nil {
 			return err
 		}
+		// The next markers replace their files, whose later sectors may have copies of earlier entries.
+		clear(f.tail.capacityBytes[:])
 		f.isRetirementPending.Store(false)
 	}
 	writes := batch.Writes
