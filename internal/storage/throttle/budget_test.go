@@ -100,6 +100,28 @@ func TestNoiseDoesNotPinRepairToItsFloor(t *testing.T) {
 	})
 }
 
+// Under a light load, the mean of a period is that of one or two operations.
+func TestNoiseOfWholePeriodsDoesNotPinAShareToItsFloor(t *testing.T) {
+	for name, getShare := range map[string]func(Budget) *Limiter{
+		"repair": func(b Budget) *Limiter { return b.Repair }, "journal reads": func(b Budget) *Limiter { return b.JournalReads },
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			budget, random := NewBudget(), rand.New(rand.NewPCG(1, 2))
+			var noise time.Duration
+			sampleCount := 0
+			rates, _ := measureShares(budget, func(float64) time.Duration {
+				if sampleCount++; sampleCount%20 == 0 {
+					noise = time.Duration(random.ExpFloat64() * float64(10*time.Millisecond))
+				}
+				return 5*time.Millisecond + noise
+			}, getShare(budget))
+			if t.Logf("%s: %.0f MiB/s", name, rates[0]/mebibyte); rates[0] < 5*minRate {
+				t.Errorf("expected at least 5 times the floor")
+			}
+		})
+	}
+}
+
 func TestMaintenanceYieldsToRepair(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		budget := NewBudget()

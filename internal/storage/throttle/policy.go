@@ -20,15 +20,17 @@ type policy struct {
 	// The share tolerates a mean latency that exceeds its baseline by toleratedRatio of it, plus toleratedDelay.
 	toleratedRatio float64
 	toleratedDelay time.Duration
+	// It also tolerates toleratedDeviations times the noise that the latency has without background work.
+	toleratedDeviations float64
 	// In a period without any added latency, the rate rises by half of minRate, or by growthRatio of itself.
 	growthRatio float64
 }
 
 var (
 	// A sync is a small part of a commit, so repair may add an absolute delay to it.
-	repairPolicy      = policy{minRate: minRate, maxRate: 1 << 30, toleratedRatio: 0.5, toleratedDelay: time.Millisecond, growthRatio: 0.25}
+	repairPolicy      = policy{minRate: minRate, maxRate: 1 << 30, toleratedRatio: 0.5, toleratedDelay: time.Millisecond, toleratedDeviations: 2, growthRatio: 0.25}
 	maintenancePolicy = policy{minRate: minRate, maxRate: 256 << 20, toleratedRatio: 0.25, toleratedDelay: 100 * time.Microsecond}
-	journalReadPolicy = policy{minRate: minRate, maxRate: allProcessorsRate / 2, toleratedRatio: 0.25, toleratedDelay: time.Millisecond, growthRatio: 0.25}
+	journalReadPolicy = policy{minRate: minRate, maxRate: allProcessorsRate / 2, toleratedRatio: 0.25, toleratedDelay: time.Millisecond, toleratedDeviations: 2, growthRatio: 0.25}
 	scrubPolicy       = policy{minRate: minRate, maxRate: minRate}
 )
 
@@ -38,7 +40,8 @@ func (p policy) computePressure(samples []sample) (pressure float64) {
 		if s.baseline == 0 {
 			return math.Inf(1) // The rate falls until a baseline can be measured.
 		}
-		pressure = max(pressure, float64(s.mean-s.baseline)/(p.toleratedRatio*float64(s.baseline)+float64(p.toleratedDelay)+1))
+		tolerated := p.toleratedRatio*float64(s.baseline) + p.toleratedDeviations*float64(s.deviation) + float64(p.toleratedDelay)
+		pressure = max(pressure, float64(s.mean-s.baseline)/max(tolerated, 1))
 	}
 	return pressure
 }
@@ -87,10 +90,13 @@ type latency struct {
 	count int
 	// baseline is a moving average over the quiet periods, or 0 before the first.
 	baseline time.Duration
+	// deviation is a moving average of the difference between consecutive quiet periods, so that a step counts only once.
+	// lastQuietMean is the mean of the previous period, or 0 unless that was quiet.
+	deviation, lastQuietMean time.Duration
 }
 
 // sample is the latency of one Source in one period.
-type sample struct{ mean, baseline time.Duration }
+type sample struct{ mean, baseline, deviation time.Duration }
 
 func (l *latency) finishPeriod(isQuiet bool) sample {
 	mean := max(l.sum/time.Duration(l.count), 1)
@@ -98,7 +104,14 @@ func (l *latency) finishPeriod(isQuiet bool) sample {
 	if l.baseline == 0 && isQuiet {
 		l.baseline = mean
 	}
-	result := sample{mean: mean, baseline: l.baseline}
+	// Without the bound, one stall would lift the limit until the next quiet periods.
+	result := sample{mean: mean, baseline: l.baseline, deviation: min(l.deviation, l.baseline/2)}
+	if isQuiet && l.lastQuietMean != 0 {
+		l.deviation += ((mean - l.lastQuietMean).Abs() - l.deviation) / baselineWeight
+	}
+	if l.lastQuietMean = 0; isQuiet {
+		l.lastQuietMean = mean
+	}
 	if isQuiet || mean < l.baseline {
 		l.baseline += (mean - l.baseline) / baselineWeight
 	}
