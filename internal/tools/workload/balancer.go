@@ -70,10 +70,17 @@ func (b *balancer) finishMove(source, destination int, isCommitted bool) {
 		folder = source
 	}
 	tenant := &b.tenants[b.layout.folders[folder].tenant]
-	tenant.folderHeap.removeFiles(&b.folders[folder])
+	tenant.folderHeap.addFiles(&b.folders[folder], -movesPerTransaction)
 	if b.layout.folders[source].tenant != b.layout.folders[destination].tenant {
-		b.tenantHeap.removeFiles(&tenant.balance)
+		b.tenantHeap.addFiles(&tenant.balance, -movesPerTransaction)
 	}
+}
+
+// correctSize adds fileCountDelta to folder and to its tenant.
+func (b *balancer) correctSize(folder, fileCountDelta int) {
+	tenant := &b.tenants[b.layout.folders[folder].tenant]
+	tenant.folderHeap.addFiles(&b.folders[folder], fileCountDelta)
+	b.tenantHeap.addFiles(&tenant.balance, fileCountDelta)
 }
 
 // balanceHeap orders balances by ascending relative surplus. Its length is fixed after newBalancer.
@@ -99,11 +106,11 @@ func (h *balanceHeap) reserveLowest(excludedID int32) int32 {
 	return lowest.id
 }
 
-func (h *balanceHeap) removeFiles(from *balance) {
+func (h *balanceHeap) addFiles(changed *balance, fileCountDelta int) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	from.surplus -= movesPerTransaction
-	heap.Fix(h, int(from.heapIndex))
+	changed.surplus += int64(fileCountDelta)
+	heap.Fix(h, int(changed.heapIndex))
 }
 
 func (h *balanceHeap) Len() int { return len(h.balances) }

@@ -42,6 +42,9 @@ type folderRecord struct {
 	lastWriteVersion uint64
 	// pendingWriteCount counts the writes to the folder that have begun and have no known outcome.
 	pendingWriteCount int
+	// sizeCorrection is the estimated effect of the unknown outcomes on the file count. The audit ignores it.
+	sizeCorrection  int
+	isSizeEstimated bool
 }
 
 // folderChange is the effect of one commit on one folder.
@@ -89,7 +92,27 @@ func (l *ledger) getFileCount(folder int) int {
 	record := &l.folders[folder]
 	record.mutex.Lock()
 	defer record.mutex.Unlock()
-	return record.expected.fileCount
+	return record.expected.fileCount + record.sizeCorrection
+}
+
+// assumeSizeChange makes the size of folder an estimate, which later listings correct.
+func (l *ledger) assumeSizeChange(folder, fileCountDelta int) {
+	record := &l.folders[folder]
+	record.mutex.Lock()
+	defer record.mutex.Unlock()
+	record.sizeCorrection, record.isSizeEstimated = record.sizeCorrection+fileCountDelta, true
+}
+
+// correctSize replaces the size of folder by listedCount if it is an estimate, and returns the change.
+func (l *ledger) correctSize(folder, listedCount int) (fileCountDelta int) {
+	record := &l.folders[folder]
+	record.mutex.Lock()
+	defer record.mutex.Unlock()
+	if record.isSizeEstimated {
+		fileCountDelta = listedCount - record.expected.fileCount - record.sizeCorrection
+		record.sizeCorrection += fileCountDelta
+	}
+	return fileCountDelta
 }
 
 // isUnchangedSince reports whether no write to folder can have committed after version, given

@@ -120,8 +120,8 @@ func (o RunOptions) Validate() error {
 		return fmt.Errorf("trace share %g is outside 0 to 1", o.TraceShare)
 	case o.SharesFolders && (o.Rate == 0 || o.Part.Count < 2 || o.StartAt.IsZero() && o.ReadStartTime == nil):
 		return fmt.Errorf("shared folders need a rate, at least 2 parts and a start time; got rate %g and part %s", o.Rate, o.Part)
-	case o.SharesFolders && o.Scenario != "" && o.Scenario != ScenarioOverload:
-		return fmt.Errorf("shared folders allow only the scenario %s, got %s", ScenarioOverload, o.Scenario)
+	case o.SharesFolders && o.Scenario != "":
+		return fmt.Errorf("shared folders allow no scenario, got %s", o.Scenario)
 	case o.Tree != "" && (o.Mix != MixTransactions || o.Part.Count != 1):
 		return fmt.Errorf("tree %q needs mix %s and part 1/1, got %s and %s", o.Tree, MixTransactions, o.Mix, o.Part)
 	}

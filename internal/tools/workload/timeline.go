@@ -12,6 +12,7 @@ type TimelineSecond struct {
 	OfferedCount   int64            `json:"offered_count"`
 	CommittedCount int64            `json:"committed_count"`
 	FailedCount    int64            `json:"failed_count"`
+	ShortCount     int64            `json:"short_count"`
 	FailedByCode   map[string]int64 `json:"failed_by_code,omitempty"`
 	P50            *Milliseconds    `json:"p50_ms"`
 	P99            *Milliseconds    `json:"p99_ms"`
@@ -43,7 +44,7 @@ func buildTimeline(seconds []*statistics, samples map[int]ServerSample, includes
 		point := &timeline[index]
 		*point = TimelineSecond{
 			Second: index, OfferedCount: results.SucceededCount + results.FailedCount + results.ShortCount, CommittedCount: results.AcknowledgedCount,
-			FailedCount: results.FailedCount, FailedByCode: results.FailedByCode, ServerSample: samples[index], Histogram: results.Histogram,
+			FailedCount: results.FailedCount, ShortCount: results.ShortCount, FailedByCode: results.FailedByCode, ServerSample: samples[index], Histogram: results.Histogram,
 		}
 		if results.SucceededCount+results.FailedCount > 0 {
 			point.P50, point.P99, point.P999, point.Max = &results.P50, &results.P99, &results.P999, &results.Max
@@ -60,11 +61,10 @@ func mergeTimelines(parts []*Report) ([]TimelineSecond, error) {
 			if index == len(seconds) {
 				seconds = append(seconds, newStatistics(2))
 			}
-			counts, successCount := OperationCounts{AcknowledgedCount: point.CommittedCount, FailedCount: point.FailedCount}, seconds[index].counts.SucceededCount
+			counts := OperationCounts{AcknowledgedCount: point.CommittedCount, FailedCount: point.FailedCount, ShortCount: point.ShortCount}
 			if err := seconds[index].addReport(OperationReport{OperationCounts: counts, FailedByCode: point.FailedByCode, Histogram: point.Histogram}); err != nil {
 				return nil, fmt.Errorf("part %s, second %d: %w", part.Part, index, err)
 			}
-			seconds[index].counts.ShortCount += point.OfferedCount - point.FailedCount - (seconds[index].counts.SucceededCount - successCount)
 			if point.ServerSample != (ServerSample{}) {
 				samples[index] = point.ServerSample
 			}

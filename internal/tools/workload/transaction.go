@@ -116,6 +116,9 @@ func (m *folderMove) buildPlan(contents FolderContents) (Plan, error) {
 			files = append(files, entry)
 		}
 	}
+	if fileCountDelta := w.ledger.correctSize(m.source, len(files)); fileCountDelta != 0 {
+		w.balancer.correctSize(m.source, fileCountDelta)
+	}
 	if len(files) < m.moveCount {
 		return Plan{}, errTooFewFiles
 	}
@@ -161,6 +164,14 @@ func (m *folderMove) settleBalanced(isCommitted bool, version uint64) {
 func runFolderTransaction(ctx context.Context, w *worker, folder int) result {
 	move := w.beginBalancedMove(folder)
 	version, err := move.commit(ctx)
-	w.ledger.settleOutcome(version, err, move.settleBalanced)
+	settle := move.settleBalanced
+	if _, isUnknown := errors.AsType[*UnknownOutcomeError](err); isUnknown {
+		// The outcome is resolved only after the run. Until then the balancer would let the folders of such commits run empty.
+		w.ledger.assumeSizeChange(move.source, -movesPerTransaction)
+		w.ledger.assumeSizeChange(move.destination, movesPerTransaction)
+		w.balancer.finishMove(move.source, move.destination, true)
+		settle = move.settle
+	}
+	w.ledger.settleOutcome(version, err, settle)
 	return move.buildResult(err)
 }

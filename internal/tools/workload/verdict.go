@@ -50,6 +50,8 @@ type Interval struct {
 	OfferedPerSecond   float64 `json:"offered_per_second"`
 	CommittedPerSecond float64 `json:"committed_per_second"`
 	FailedPerSecond    float64 `json:"failed_per_second"`
+	// ShortPerSecond counts the arrivals that found too few files, which is no fault of the store.
+	ShortPerSecond float64 `json:"short_per_second"`
 	// RequiredPerSecond is 0 in PhaseSettling.
 	RequiredPerSecond float64 `json:"required_per_second"`
 	// These are the largest of any second.
@@ -123,6 +125,7 @@ func (r *Report) addInterval(seconds []TimelineSecond, phase string) {
 		interval.OfferedPerSecond += float64(second.OfferedCount) / secondCount
 		interval.CommittedPerSecond += float64(second.CommittedCount) / secondCount
 		interval.FailedPerSecond += float64(second.FailedCount) / secondCount
+		interval.ShortPerSecond += float64(second.ShortCount) / secondCount
 		interval.P99, interval.StatusLatency = getLargerLatency(interval.P99, second.P99), getLargerLatency(interval.StatusLatency, second.StatusLatency)
 	}
 	switch phase {
@@ -144,9 +147,15 @@ func (r *Report) addMisses() {
 	missCounts, verdict := map[string]int{}, r.Verdict
 	for _, interval := range verdict.Intervals {
 		missCounts[interval.Miss]++
+		if interval.Miss == "goodput" && interval.CommittedPerSecond+interval.ShortPerSecond >= interval.RequiredPerSecond {
+			missCounts["short"]++
+		}
 	}
 	if count := missCounts["goodput"]; count > 0 {
 		verdict.Misses = append(verdict.Misses, fmt.Sprintf("%d of %d intervals committed too little", count, len(verdict.Intervals)))
+	}
+	if count := missCounts["short"]; count > 0 {
+		verdict.Misses = append(verdict.Misses, fmt.Sprintf("in %d of them the generator's arrivals with too few files exceed the deficit", count))
 	}
 	if count := missCounts["status"]; count > 0 {
 		verdict.Misses = append(verdict.Misses, fmt.Sprintf("the status took over %.0f ms in %d intervals that committed enough", maxStatusLatency, count))

@@ -2,7 +2,9 @@ package workload_test
 
 import (
 	"math"
+	"math/rand/v2"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -93,5 +95,29 @@ func TestFloorSetsTheLatencyLimit(t *testing.T) {
 		if report.Evaluate(nil); report.LatencyLimit != test.expectedLimit || report.Floor.IsSpoiled != test.isSpoiled || report.IsSustained != test.isSustained {
 			t.Errorf("%+v gives the limit %v, the floor %+v and sustained %t", test, report.LatencyLimit, report.Floor, report.IsSustained)
 		}
+	}
+}
+
+func TestUnknownOutcomesDoNotEmptyFolders(t *testing.T) {
+	for _, committedPercent := range []int{10, 50, 90} {
+		t.Run(strconv.Itoa(committedPercent), func(t *testing.T) {
+			testLoadedStore(t, func(t *testing.T, backend *memorybackend.Backend) {
+				outageEnd, random := time.Now().Add(10*time.Second), rand.New(rand.NewPCG(1, 2))
+				backend.ChooseFault = func(*workload.FolderTransaction) memorybackend.Fault {
+					switch {
+					case time.Now().After(outageEnd) || random.IntN(2) == 0:
+						return memorybackend.FaultNone
+					case random.IntN(100) < committedPercent:
+						return memorybackend.FaultUnknownCommitted
+					}
+					return memorybackend.FaultUnknownAborted
+				}
+				options := getRunOptions(400, 3*time.Second)
+				options.Warmup = 15 * time.Second
+				if report := runAudited(t, backend, options); report.ShortCount > report.SucceededCount/25 {
+					t.Errorf("%d transactions found too few files beside %d commits, expected at most 4%%", report.ShortCount, report.SucceededCount)
+				}
+			})
+		})
 	}
 }

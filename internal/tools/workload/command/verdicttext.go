@@ -20,11 +20,11 @@ func printVerdict(output io.Writer, verdict *workload.Verdict, includesAllInterv
 		return
 	}
 	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', tabwriter.AlignRight)
-	header := "\nsecond\tphase\toffered/s\tcommitted/s\trequired/s\tfailed/s\tworst p99 ms\tstatus ms\tmiss\t\n"
+	header := "\nsecond\tphase\toffered/s\tcommitted/s\trequired/s\tfailed/s\tshort/s\tworst p99 ms\tstatus ms\tmiss\t\n"
 	for _, interval := range verdict.Intervals {
 		if includesAllIntervals || interval.Miss != "" || interval.Phase != workload.PhaseSteady {
-			fmt.Fprintf(table, "%s%d\t%s\t%.0f\t%.0f\t%.0f\t%.0f\t%s\t%s\t%s\t\n", header, interval.StartSecond, interval.Phase, interval.OfferedPerSecond,
-				interval.CommittedPerSecond, interval.RequiredPerSecond, interval.FailedPerSecond,
+			fmt.Fprintf(table, "%s%d\t%s\t%.0f\t%.0f\t%.0f\t%.0f\t%.0f\t%s\t%s\t%s\t\n", header, interval.StartSecond, interval.Phase, interval.OfferedPerSecond,
+				interval.CommittedPerSecond, interval.RequiredPerSecond, interval.FailedPerSecond, interval.ShortPerSecond,
 				formatOptional("%v", interval.P99), formatOptional("%v", interval.StatusLatency), interval.Miss)
 			header = ""
 		}
