@@ -40,6 +40,7 @@ series is also four upgrades and rollbacks, three of them after SIGKILL. The mac
   The quorum is kept in memory. A crash during the pass loses it, and the damage then counts like one that a scrub finds.
 
 `lazystart_test.go` holds the pass at its first pack, and runs drains, moves, audits, an erasure and a compaction against it. Seven planted defects each remove one of these rules.
+On four real processes, a node with 58,000 packs lost the one with its bodies and started, while another was drained and removed. After a rollback to 0.6.0 it had all 60 bodies.
 
 ## Live bytes
 
