@@ -74,6 +74,9 @@ var allowedWallClockUses = map[string]string{
 
 	"internal/cluster/membership/legacyend.go:findLastWriteMs": "bounds the change times of an earlier release, for date conditions",
 
+	"internal/base/tracing/call.go:EncodeReport": "reports the start time of a request, for the display of its spans",
+	"internal/base/tracing/call.go:AddCall":      "aligns the spans of a server with those of its caller, within the duration of the call",
+
 	"audit.go:ListAdminActions":                         "sends and reports commit times",
 	"audit.go:loadWrites":                               "sends and reports commit times",
 	"internal/index/bindings/encoding.go:appendBinding": "encodes the write time",
