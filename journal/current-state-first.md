@@ -23,7 +23,7 @@ without a change to any of those rules. Its older reads get `unavailable`. The s
 imported again. They repeat true values, unless that source was wrong at the time. The export in key order remains for sources of 0.6.0, the collector and rewinds.
 The volume of a repair is unchanged, so [H20](bugs/bug-H20-slow-repair.md) stays open in that respect.
 
-**Measured**, one run each, with three processes, 500,000 objects and 4,000 transactions/s offered, on a machine with a load average of 80 to 140 on 32 cores. The runs are a third of the
+**Measured**, one run each unless stated, with three processes, 500,000 objects and 4,000 transactions/s offered, on a machine with a load average of 80 to 140 on 32 cores. The runs are a third of the
 target's size: 400,000 commits, with a read window of 20 s. "Before" is the same build with this and the [replay](journal-catch-up.md) switched off.
 
 | Case | Before | After |
@@ -32,5 +32,8 @@ target's size: 400,000 commits, with a read window of 20 s. "Before" is the same
 | Imported; CPU of the new node | 941 MB; 135 s | 756 MB; 22 s |
 | Commits/s meanwhile | 3,834 | 2,622, unexplained. The shared disk was saturated |
 | A reseeding without a pin: healthy after; imported | 13.5 s; 183 MB | 8.5 s; 171 MB |
+
+A second run of the new build beside a pin, at a load average of 170 with 200 runnable threads, took 71 s, and only 695 commits/s passed. Each process got about half a core.
+So the import's effect on commits needs a run on quiet machines.
 
 Extrapolated to a pin of 1.4 million commits, the transfer alone would take about 55 s on this busy machine, so the target of 60 s is not shown.
