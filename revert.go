@@ -23,7 +23,7 @@ func RevertInto(destination string) RevertOption {
 }
 
 // RevertInBatches lifts the limits of one transaction, and gives up atomicity. After a failure, repeat the call.
-// It needs RevertInto. To replace a large directory, revert it into an empty prefix outside it, then call DeletePrefixInBatches
+// It needs RevertInto outside the source. To replace a large directory, revert it into an empty prefix, then call DeletePrefixInBatches
 // on the directory, and then MovePrefixInBatches. Repeat each call until it succeeds, and never after the next has begun.
 func RevertInBatches() RevertOption {
 	return func(options *revertOptions) { options.isBatched = true }

@@ -61,7 +61,8 @@ func TestBatchedRevertThatCanReplaceAnObjectIsRefused(t *testing.T) {
 			"in place":           {From: "t/", To: "t/", Past: &quirev1.PastSource{Batched: true}},
 			"with a start":       {From: "t/", To: "t/", Past: &quirev1.PastSource{Start: []byte("00001")}},
 			"in a pass of 0.6.0": {From: "t/", To: "t/", Past: &quirev1.PastSource{Batched: true, Start: []byte("\xff\x05\x00")}},
-			"with overwrite":     {From: "t/", To: "t/u/", Overwrite: true, Past: &quirev1.PastSource{Batched: true}},
+			"into its source":    {From: "t/", To: "t/copy/", Past: &quirev1.PastSource{Batched: true}},
+			"with overwrite":     {From: "t/", To: "u/", Overwrite: true, Past: &quirev1.PastSource{Batched: true}},
 		} {
 			transfer.Recursive, transfer.Past.Version = true, version
 			_, err := api.Commit.Call(f.Context(), f.peers[0], newRequest(&quirev1.Write{Operation: &quirev1.Write_Copy{Copy: transfer}}))
@@ -74,6 +75,8 @@ func TestBatchedRevertThatCanReplaceAnObjectIsRefused(t *testing.T) {
 		// A node of release 0.6.0 would accept the request, so the client must not send it.
 		f.cluster.Kill(0)
 		_, err := f.client.RevertPrefix(f.Context(), "t/", version, quire.RevertInBatches())
+		requireErrorIs(f.T, err, quire.ErrInvalidArgument)
+		_, err = f.client.RevertPrefix(f.Context(), "t/", version, quire.RevertInto("t/copy/"), quire.RevertInBatches())
 		requireErrorIs(f.T, err, quire.ErrInvalidArgument)
 	})
 }
