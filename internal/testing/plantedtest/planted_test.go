@@ -199,6 +199,11 @@ var defects = []defect{
 		"tools/backup", "TestDestinationIsFencedWhileTheBackupIsVerified", `expected a refusal: true`,
 	},
 	{
+		"abandoned_restore_begins_another_fence",
+		"tools/backup/restore.go", "if r.hasBegunFence {\n", "if false {\n",
+		"tools/backup", "TestAbandonedWholeRestoreBeginsNoFurtherFence", `expected one ended fence`,
+	},
+	{
 		"select_skipped_time",
 		"tools/backup/skippedtimes.go", "if instant.After(skipped.After) &&", "if false &&",
 		"tools/backup", "TestTimeThatAReversedClockStepSkippedSelectsNoState", `expected a refusal`,

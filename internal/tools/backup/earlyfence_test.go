@@ -117,3 +117,25 @@ func TestFenceOfARestoreDoesNotCoverTheRestoredHistory(t *testing.T) {
 		requireNoError(t, discardResult(destination.Connect().RevertPrefix(t.Context(), "a/", version)))
 	})
 }
+
+// The delays cover the end of the verification, the version jump and the first writes. A negative one delays the restore instead.
+func TestAbandonedWholeRestoreBeginsNoFurtherFence(t *testing.T) {
+	for delay := -4 * time.Millisecond; delay < 6*time.Millisecond; delay += time.Millisecond {
+		runWithTenantBackup(t, func(f *tenantFixture) {
+			f.deleteTenant()
+			restorer, operator, abandonErr := f.cluster.Connect(), f.cluster.Connect(), make(chan error)
+			_, restoreErr := Restore(f.Context(), restorer, hookBodyRead(f.options, 1, func() error {
+				f.cluster.Network.SetSendDelay(f.cluster.GetAddress(0), time.Millisecond)
+				time.AfterFunc(delay, func() { abandonErr <- discardResult(AbandonRestore(f.Context(), operator, "")) })
+				time.Sleep(-delay)
+				return nil
+			}))
+			requireNoError(f, <-abandonErr)
+			list, err := f.other.ListRestoreFences(f.Context())
+			if requireNoError(f, err); len(list.Fences) != 1 || errors.Is(restoreErr, ErrStillFenced) {
+				f.Errorf("with delay %v, Restore returned %v and the fences are %+v, expected one ended fence", delay, restoreErr, list.Fences)
+			}
+			requireNoError(f, discardResult(f.other.Put(f.Context(), "acme/first", nil)))
+		})
+	}
+}

@@ -271,6 +271,19 @@ func AbandonRestore(ctx context.Context, client *quire.Client, prefix string) (w
 	if prefix != "" {
 		return abandonPrefixRestore(ctx, client, prefix)
 	}
+	hadMarker, err := stopWholeRestore(ctx, client)
+	if err == nil {
+		wasUnfinished, err = client.EndRestoreFence(ctx, "", "")
+	}
+	if err == nil && wasUnfinished && !hadMarker {
+		// A run may have put its marker and checked the fence in between.
+		_, err = stopWholeRestore(ctx, client)
+	}
+	return wasUnfinished || hadMarker, err
+}
+
+// stopWholeRestore deletes the marker and ends the import of the history.
+func stopWholeRestore(ctx context.Context, client *quire.Client) (hadMarker bool, err error) {
 	markerKey, err := findMarkerKey(ctx, client)
 	if markerKey != "" {
 		// Without the marker, a restore that still runs writes nothing more.
@@ -280,8 +293,5 @@ func AbandonRestore(ctx context.Context, client *quire.Client, prefix string) (w
 		client.IgnoreRestoreFences()
 		err = (&restorer{client: client}).abandonHistoryImport(ctx)
 	}
-	if err == nil {
-		wasUnfinished, err = client.EndRestoreFence(ctx, "", "")
-	}
-	return wasUnfinished || markerKey != "", err
+	return markerKey != "", err
 }

@@ -31,6 +31,8 @@ type restorer struct {
 	latestSecond int64
 	// hasSeenMarker is set once an absent marker means that the restore has ended.
 	hasSeenMarker bool
+	// hasBegunFence is set once an absent fence of all keys means that the restore has ended.
+	hasBegunFence bool
 }
 
 // Restore writes every object of the backup to an empty cluster, or those of Options.Prefix to a running one, or resumes
@@ -77,18 +79,15 @@ func (r *restorer) restoreCluster(ctx context.Context) (Summary, error) {
 	} else if err != nil {
 		return Summary{}, err
 	}
-	isFenced := false
 	if !isResumed {
-		if err := runSteps(ctx, r.checkErasure, r.requireUpgradedNode); err != nil {
-			return Summary{}, err
-		} else if isFenced, err = r.fenceEmptyCluster(ctx); err != nil {
+		if err := runSteps(ctx, r.checkErasure, r.requireUpgradedNode, r.fenceEmptyCluster); err != nil {
 			return Summary{}, err
 		}
 	}
 	holdPath := r.generateHoldName(isResumed)
 	r.holdVersion(holdPath)
 	var startVersion quire.Version
-	if err = runSteps(ctx, r.loadVerifiedState, r.loadHistory, r.checkFenceImport, r.checkOutageImport); err == nil && isFenced {
+	if err = runSteps(ctx, r.loadVerifiedState, r.loadHistory, r.checkFenceImport, r.checkOutageImport); err == nil && r.hasBegunFence {
 		err = r.checkFence(ctx)
 	}
 	if err == nil && !isResumed {
@@ -102,7 +101,7 @@ func (r *restorer) restoreCluster(ctx context.Context) (Summary, error) {
 		if !isResumed && !errors.Is(err, quire.ErrOutcomeUnknown) {
 			r.removeHold(holdPath)
 		}
-		if isFenced && !errors.Is(err, ErrRestoreEnded) {
+		if r.hasBegunFence && !errors.Is(err, ErrRestoreEnded) && !errors.Is(r.checkFence(ctx), ErrRestoreEnded) {
 			err = fmt.Errorf("%w; %w", err, ErrStillFenced)
 		}
 		return Summary{}, err
@@ -210,23 +209,23 @@ func (r *restorer) requireUpgradedNode(ctx context.Context) error {
 
 // fenceEmptyCluster begins the fence before the backup is verified, so that no client takes the empty cluster for the restored one.
 // It does nothing before release.ClusterVersion7, since the fence would then cover the versions of the restored history.
-func (r *restorer) fenceEmptyCluster(ctx context.Context) (isFenced bool, err error) {
+func (r *restorer) fenceEmptyCluster(ctx context.Context) error {
 	if isActive, err := r.waitForClusterVersion(ctx, release.ClusterVersion7); !isActive {
-		return false, err
+		return err
 	}
 	emptyVersion, err := r.checkDestinationAtSnapshot(ctx)
 	if err == nil {
 		err = r.beginFence(ctx, emptyVersion)
 	}
 	if err != nil {
-		return false, err
+		return err
 	}
 	// Another client may have written before the fence.
 	version, err := r.checkDestinationAtSnapshot(ctx)
 	if errors.Is(err, ErrClusterNotEmpty) && !errors.Is(err, errOtherRestore) {
 		err = errors.Join(err, r.client.EndRestoreFenceAt(ctx, "", wholeStoreSource, version))
 	}
-	return err == nil, err
+	return err
 }
 
 // checkDestinationAtSnapshot is checkDestination at one version, which it returns also with a refusal. Any marker is a refusal.
@@ -260,10 +259,14 @@ func runSteps(ctx context.Context, steps ...func(context.Context) error) error {
 	return nil
 }
 
-// beginFence fails if the restore, which was unfinished at snapshot, has ended since.
+// beginFence fails if the restore, which was unfinished at snapshot, has ended since. A run begins at most one fence,
+// because snapshot reveals no end that precedes the version jump or the next commit.
 func (r *restorer) beginFence(ctx context.Context, snapshot quire.Version) error {
+	if r.hasBegunFence {
+		return r.checkFence(ctx)
+	}
 	err := r.client.BeginRestoreFenceAt(ctx, "", wholeStoreSource, snapshot)
-	if errors.Is(err, quire.ErrPreconditionFailed) {
+	if r.hasBegunFence = err == nil; errors.Is(err, quire.ErrPreconditionFailed) {
 		return fmt.Errorf("%w: %w", ErrRestoreEnded, err)
 	}
 	return err
