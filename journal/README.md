@@ -564,6 +564,7 @@ A prefix gives the class: CI for an unreliable check, L for a loss, W for a wron
 - L132: [A new leader with a stale report trimmed the log past the only correct replica (L132)](bugs/bug-L132-stale-report-ends-the-wait.md)
 - L135: [The purge of an unused prefix cut a long retention to an enclosing short one](bugs/bug-L135-bounded-purge-shortens-a-retention.md)
 - L140: [A follower continued its log on a reverted cluster that had idled at the last saved version](bugs/bug-L140-follower-continues-reverted-log.md)
+- L141: [The steps of a large revert deleted a copy inside the directory](bugs/bug-L141-revert-copy-inside-its-directory.md)
 - SEC11: [Repeated purges erased nothing](bugs/bug-SEC11-repeated-purge.md)
 - SEC12: [An encrypted backup left plaintext in `$TMPDIR`, and named a restored prefix](bugs/bug-SEC12-backup-leaves-plaintext.md)
 - SEC13: [The privileges of a restore outlived it](bugs/bug-SEC13-restore-privileges.md)
@@ -764,3 +765,5 @@ A prefix gives the class: CI for an unreliable check, L for a loss, W for a wron
 - W200: [A cluster that was being restored answered as healthy and empty](bugs/bug-W200-restore-verifies-behind-no-fence.md)
 - W201: [A repeated flag silently used its last value](bugs/bug-W201-repeated-flag.md)
 - W202: [The console blamed the wrong tenant, and kept the last tenant's path](bugs/bug-W202-console-misleads.md)
+- W203: [An abandoned restore fenced the cluster again, and continued](bugs/bug-W203-abandoned-restore-continues.md)
+- W204: [An export of the history at an earlier version names purged keys](bugs/bug-W204-export-names-purged-keys.md)

@@ -520,3 +520,20 @@ A model that wrote neither change reviewed them.
 |---|---|
 | `TestForcedRecoveryFencesSilentNodes` empties two disks one after the other, not at once | **Narrower**, and justified. The cluster has f = 1, so the former step exceeded the fault model, and demanded the retirement that L33 forbids. Run again, it failed 20 of 20 cases. The statuses that were read named a blob group without a running copy, and the step to take. The assertions on fencing precede this step and are unchanged, and the cluster must now become healthy after each disk |
 | `TestNodeMajorityRule` removes the destroyed node with `AcceptDataLoss` | As strict on the rule: the removal and the join still need only the voters. It also demands the refusal, and fails 3 of 3 runs on a mutant without it. The option is needed: without it the removal is refused in 3 of 3 runs. It excuses no loss, since the history checker still runs after the partition has healed. **Narrower** in one respect: it no longer has an automatic replacement without a majority of the nodes |
+
+## Reverts, restores, purges and old releases in 0.7.0 (a230f4fd to 6e64dd30)
+
+A model that wrote none of these changes reviewed them by reading. Nobody else has checked its own changes: the restored test, and two more cases and another destination in `TestBatchedRevertThatCanReplaceAnObjectIsRefused`.
+
+| Change | Verdict |
+|---|---|
+| The tests of batched reverts in place are deleted with that feature | Justified. The resent batch and the purge on other nodes keep their tests, for a copy. The expected failure at an erased object now demands an unchanged source, and accepts a partial copy. That at an expired write has no successor |
+| `TestRevertIntoAndInBatches` runs the three steps | As strict: exact counts, and the same final comparison |
+| One test of tickets replaces two of raw reads, and `TestTransactionAtARecentSnapshotOutlastsAPurge` is deleted | Stricter on leaks. The old tests demanded W27's reads, and `TestOpenTransactionOutlastsAPurgeAndReadsWithoutALeader` keeps what is still promised |
+| `TestScanBeforeAPurgeOmitsNoKeyThatAlwaysExisted` expects a refusal for `b/kept/` | Stricter: the former result omitted a key (W163) |
+| The conformance tests wait for the read floor with a hidden key, and their old node presents a ticket; `requireValuesOrRefusal` signs one | As strict. Unchanged, the first would not wait, and the others would only see refusals |
+| `TestOverlappingPrefixRunUndoesNoLaterWrite` expects success in all four cases | As strict on the later write. **Narrower**: no run is overtaken between its first check and its fence any more, since no body is read there |
+| The expected failures of R108, SEC26, W187, W163 and the erased object became ordinary tests | Stricter, with more cases. R108's has descriptions of 1 or 500 bytes, and retries its setup |
+| `TestReadBesideTheDeletionOfAMarkerIsRepeated` expects 503; the lost file of outcomes; the parser's `allow_whole_store` | As strict or stricter |
+| The release test's search omits the recorders' keys | As strict for the keys that it wrote |
+| The tests of voters of 0.5.0 and of a restore into 0.3.0 are deleted with their code | Justified, except for `TestLegacyGapOfAResumptionIsCorrected`: **weaker**. It was the only direct test of `isResumedVersion`, which remains for stored gaps. **Restored** as `TestAliasesOutlastTheCorrectionOfAResumptionGap` |

@@ -29,3 +29,14 @@ func TestVersionAliases(t *testing.T) {
 		}
 	}
 }
+
+// A cluster of release 0.6.0 can have stored such a gap, after it has named the aliases.
+func TestAliasesOutlastTheCorrectionOfAResumptionGap(t *testing.T) {
+	refusing := &topologypb.ClusterMap{VersionGaps: []*topologypb.VersionGap{{LastShared: 10, LastAssigned: 13, End: 100}}}
+	corrected := &topologypb.ClusterMap{VersionGaps: []*topologypb.VersionGap{{LastShared: 13, LastProven: 10, LastAssigned: 13, End: 100}}}
+	for alias, expected := range map[uint64]uint64{GetVersionAlias(refusing, 11): 11, GetVersionAlias(refusing, 12): 12, 97: 97} {
+		if version := ResolveVersionAlias(corrected, alias); version != expected {
+			t.Errorf("version %d resolves to %d, expected %d", alias, version, expected)
+		}
+	}
+}
