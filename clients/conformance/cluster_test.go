@@ -62,9 +62,12 @@ func startCluster(t *testing.T, key *auth.ClusterKey, nodeCount int, options qui
 
 func (c *cluster) getKeyPath() string { return filepath.Join(c.directory, "cluster.key") }
 
-// startNode uses name for the host and the data directory.
+// startNode uses name for the data directory, and for the host unless flags has one.
 func (c *cluster) startNode(t *testing.T, name, endpoint string, flags ...string) {
-	process, output := exec.Command(os.Args[0], "server", "--data-dir", filepath.Join(c.directory, name), "--listen", endpoint, "--host", name), new(strings.Builder)
+	if !slices.Contains(flags, "--host") {
+		flags = append(flags, "--host", name)
+	}
+	process, output := exec.Command(os.Args[0], "server", "--data-dir", filepath.Join(c.directory, name), "--listen", endpoint), new(strings.Builder)
 	process.Args, process.Env, process.Stderr = append(process.Args, flags...), append(os.Environ(), "QUIRE_CLUSTER_KEY="+c.getKeyPath()), output
 	requireNoError(t, process.Start())
 	t.Cleanup(func() {

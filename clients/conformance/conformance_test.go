@@ -69,6 +69,10 @@ func TestConformance(t *testing.T) {
 			"IsolatedNodeBehindBalancer": testIsolatedNodeBehindBalancer, "SlowCommitRequest": testSlowCommitRequest, "SlowSource": testSlowSource,
 			"UploadInRepeatedFunction": testUploadInRepeatedFunction,
 		},
+		{
+			"RetryBudget": testRetryBudget, "OverloadedGateways": testOverloadedGateways, "IsolatedGateways": testIsolatedGateways,
+			"RequestDeadline": testRequestDeadline, "SharedResolution": testSharedResolution,
+		},
 		{"SeveralSilentNodes": testSeveralSilentNodes},
 		{"SlowLink": testSlowLink, "ManyUnknownOutcomes": testManyUnknownOutcomes},
 		{"SlowListing": testSlowConsumer("list")},

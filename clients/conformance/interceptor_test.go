@@ -6,8 +6,10 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"strconv"
 	"sync"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -90,12 +92,18 @@ func forwardMethod[Request, Response any, RequestPointer transport.MessagePointe
 	method.Handle(i.framed, handleCall)
 	i.mux.HandleFunc("/"+method.GetName(), func(writer http.ResponseWriter, httpRequest *http.Request) {
 		request, response := new(Request), new(Response)
+		ctx := httpRequest.Context()
+		if timeoutMs, err := strconv.Atoi(httpRequest.Header.Get("Connect-Timeout-Ms")); err == nil {
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithTimeout(ctx, time.Duration(timeoutMs)*time.Millisecond)
+			defer cancel()
+		}
 		encoded, err := io.ReadAll(httpRequest.Body)
 		if err == nil {
 			err = RequestPointer(request).UnmarshalVTUnsafe(encoded)
 		}
 		if err == nil {
-			response, err = handleCall(httpRequest.Context(), request)
+			response, err = handleCall(ctx, request)
 		}
 		if err == nil {
 			encoded, err = proto.Marshal(any(response).(proto.Message))

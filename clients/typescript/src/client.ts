@@ -5,7 +5,7 @@ import { hasCode } from "./errors.js";
 import { type Outcome, StoreService } from "./quire/v1/quire_pb.js";
 import { type Change, type SearchRequest, SearchRequestSchema, type SearchResponse, SearchService, type WatchedTransaction, WatchedTransactionSchema } from "./quire/v1/search_pb.js";
 import { type Result, type TransactionFunction, type TransactionOptions, TransactionRunner } from "./retry.js";
-import { type ClientOptions, Router, waitForRetry } from "./router.js";
+import { type ClientOptions, Router } from "./router.js";
 import { Snapshot } from "./snapshot.js";
 import type { BodySource } from "./source.js";
 import { type Upload, uploadBody, type UploadOptions } from "./upload.js";
@@ -101,11 +101,12 @@ export class Client {
       // Short waits detect a silent node early.
       const maxWaitMs = BigInt(Math.max(1, Math.min(SEARCH_POLL_WAIT_MS, Math.floor(deadline - performance.now()))));
       try {
-        return await this.router.sendRequest(SearchService.method.search, { ...request, maxWaitMs }, { serverWaitMs: maxWaitMs });
+        return await this.router.sendRequest(SearchService.method.search, { ...request, maxWaitMs }, { serverWaitMs: maxWaitMs, isPaid: attemptCount > 1 });
       } catch (error) {
-        if (!hasCode(error, "index_unavailable") || performance.now() >= deadline) throw error;
+        if (!hasCode(error, "index_unavailable")) throw error;
+        await this.router.payForRetry(attemptCount, deadline);
+        if (performance.now() >= deadline) throw error;
       }
-      await waitForRetry(attemptCount);
     }
   }
 

@@ -2,6 +2,9 @@ import { hasCode, QuireError } from "./errors.js";
 import { type CommitRequest, type Outcome, StoreService } from "./quire/v1/quire_pb.js";
 import { DecisionState, type Router, TRANSIENT_CODES } from "./router.js";
 
+/** Bounds the resolutions that one transaction starts at once. */
+const MAX_CONCURRENT_RESOLUTION_COUNT = 16;
+
 interface Decision {
   outcome: Outcome;
   idReused?: boolean;
@@ -67,7 +70,10 @@ export class Committer {
     const [written, commits] = [new WrittenKeys(request), [...this.#unresolvedCommits]];
     const overlapping = commits.filter((commit) => written.overlapsKeys(commit.written));
     const selected = overlapping.length > 0 ? overlapping : commits.filter((commit) => !commit.resolution).slice(0, 1);
-    await Promise.all(selected.map((commit) => (commit.resolution ??= this.#resolveEarlierCommit(commit))));
+    for (let offset = 0; offset < selected.length; offset += MAX_CONCURRENT_RESOLUTION_COUNT) {
+      const group = selected.slice(offset, offset + MAX_CONCURRENT_RESOLUTION_COUNT).filter((commit) => this.#unresolvedCommits.has(commit));
+      await Promise.all(group.map((commit) => (commit.resolution ??= this.#resolveEarlierCommit(commit))));
+    }
   }
 
   async #resolveEarlierCommit(commit: UnresolvedCommit): Promise<void> {

@@ -14,6 +14,9 @@ export class QuireError extends Error {
   }
 }
 
+/** No connection to the node could be opened. */
+export class NotSentError extends QuireError {}
+
 /** A request that may have reached a node got no valid response. */
 export class NoReplyError extends QuireError {}
 

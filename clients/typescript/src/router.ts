@@ -2,7 +2,8 @@ import { setTimeout as sleep } from "node:timers/promises";
 
 import { type DescMessage, type DescMethodUnary, isMessage, type MessageInitShape, type MessageShape } from "@bufbuild/protobuf";
 
-import { hasCode, NoReplyError, QuireError } from "./errors.js";
+import { RetryBudget } from "./budget.js";
+import { hasCode, NoReplyError, NotSentError, QuireError } from "./errors.js";
 import { ClusterService, type Endpoint, type GetEndpointsResponse, type ReadRequest, ReadResponseSchema } from "./quire/v1/quire_pb.js";
 import { Transport } from "./transport.js";
 
@@ -14,8 +15,10 @@ const MAX_CREDITED_ATTEMPT_COUNT = 3;
 const SEED_TIMEOUT_MS = 1_000;
 /** A join, a drain and a removal can replace every known node within seconds. */
 const DISCOVERY_INTERVAL_MS = 1_000;
-/** Replaces DISCOVERY_INTERVAL_MS without useDiscovery. */
+/** Replaces DISCOVERY_INTERVAL_MS for first attempts without useDiscovery. */
 const VERIFICATION_INTERVAL_MS = 30_000;
+/** While commit gateways refuse, a client tries one other node in this time, in case they are isolated. */
+const OTHER_NODE_INTERVAL_MS = 1_000;
 export const TRANSIENT_CODES = ["unavailable", "overloaded"];
 
 export interface ClientOptions {
@@ -35,6 +38,51 @@ export interface ClientOptions {
 /** Records whether a failed attempt to log a decision may have taken effect. */
 export class DecisionState {
   hasUnknownEffect = false;
+}
+
+interface RequestOptions {
+  serverWaitMs?: bigint;
+  decision?: DecisionState;
+  signal?: AbortSignal;
+  /** The first attempt follows payForRetry. */
+  isPaid?: boolean;
+}
+
+/** The failed attempts of one request. */
+class FailureHistory {
+  /** The addresses whose last attempt got a reply, least recently tried first. */
+  readonly refusingAddresses = new Set<string>();
+  readonly unreachableAddresses = new Set<string>();
+
+  recordFailure(address: string, isReply: boolean): void {
+    this.refusingAddresses.delete(address);
+    this.unreachableAddresses.delete(address);
+    (isReply ? this.refusingAddresses : this.unreachableAddresses).add(address);
+  }
+}
+
+/** Waits for a discovery that other requests may share. Each gets its own error, since callers change its code. */
+function joinDiscovery(discovery: Promise<void>, address: string, timeoutMs: number | undefined, signal?: AbortSignal): Promise<void> {
+  const { promise, resolve, reject } = createDeferred();
+  const timer = timeoutMs === undefined ? undefined : setTimeout(reject, timeoutMs, new NoReplyError("unavailable", `${address}: the discovery timed out`));
+  const rejectAbort = () => {
+    reject(signal?.reason);
+  };
+  signal?.addEventListener("abort", rejectAbort);
+  discovery.then(resolve, (error: unknown) => {
+    reject(error instanceof QuireError ? new (error.constructor as typeof QuireError)(error.code, error.message, { cause: error.cause }) : error);
+  });
+  return promise.finally(() => {
+    clearTimeout(timer);
+    signal?.removeEventListener("abort", rejectAbort);
+  });
+}
+
+/** Node.js 20 lacks Promise.withResolvers. */
+function createDeferred(): { promise: Promise<void>; resolve: () => void; reject: (reason: unknown) => void } {
+  let [resolve, reject]: [() => void, (reason: unknown) => void] = [() => undefined, () => undefined];
+  const promise = new Promise<void>((...settlers) => ([resolve, reject] = settlers));
+  return { promise, resolve, reject };
 }
 
 export function waitForRetry(attemptCount: number): Promise<void> {
@@ -67,7 +115,11 @@ export class Router {
   readonly #timeoutMs: number;
   readonly #useDiscovery: boolean;
   readonly #seeds: string[];
-  readonly #discoveryDeadlines = new Map<string, number>();
+  readonly #discoveryTimes = new Map<string, number>();
+  readonly #discoveries = new Map<string, Promise<void>>();
+  readonly #budget = new RetryBudget();
+  #otherNodeTime = -Infinity;
+  #gateways: string[];
   #addresses: string[];
   #address: string;
   #clusterId = "";
@@ -81,7 +133,7 @@ export class Router {
     this.#transport = new Transport(token, caCertificate, getTraceparent);
     this.#timeoutMs = timeoutMs;
     this.#useDiscovery = useDiscovery;
-    this.#seeds = this.#addresses = sortByRank([...new Set(endpoints)], () => 0);
+    this.#seeds = this.#addresses = this.#gateways = sortByRank([...new Set(endpoints)], () => 0);
     this.#address = this.#getNextAddress("");
   }
 
@@ -103,22 +155,23 @@ export class Router {
   async sendRequest<Input extends DescMessage, Output extends DescMessage>(
     method: DescMethodUnary<Input, Output>,
     request: MessageInitShape<Input>,
-    { serverWaitMs = 0n, decision, signal }: { serverWaitMs?: bigint; decision?: DecisionState; signal?: AbortSignal } = {},
+    { serverWaitMs = 0n, decision, signal, isPaid = false }: RequestOptions = {},
   ): Promise<MessageShape<Output>> {
     let deadline = performance.now() + this.#timeoutMs + Number(serverWaitMs);
     // A silent node fails the discovery, so it does not lengthen the wait for the next one.
     let [discoveryTimeoutMs, requestTimeoutMs] = [FIRST_ATTEMPT_TIMEOUT_MS, FIRST_ATTEMPT_TIMEOUT_MS];
-    const silentAddresses = new Set<string>();
+    const [silentAddresses, history] = [new Set<string>(), new FailureHistory()];
     for (let address = this.#address, attemptCount = 1; ; attemptCount++) {
       let [startTime, isSent] = [performance.now(), false];
       const remainingMs = Math.min(Math.max(deadline - startTime, MIN_ATTEMPT_TIMEOUT_MS), this.#timeoutMs);
       let timeoutMs = Math.min(discoveryTimeoutMs, remainingMs);
       try {
-        await this.#discoverNodes(address, timeoutMs, signal);
+        await this.#verifyNode(address, timeoutMs, attemptCount > 1, signal);
         [startTime, isSent, timeoutMs] = [performance.now(), true, Math.min(requestTimeoutMs, remainingMs) + Number(serverWaitMs)];
-        this.#address = address;
         const response = await this.#transport.sendRequest(address, method, request, { timeoutMs, clusterId: this.#clusterId, lineage: this.#lineage, signal });
         checkConfirmation(address, request, response);
+        this.#budget.recordSuccess(isPaid);
+        if (attemptCount > 1) this.#address = address;
         return response;
       } catch (error) {
         if (!(error instanceof QuireError)) throw error;
@@ -127,7 +180,8 @@ export class Router {
         else if (!hasCode(error, ...TRANSIENT_CODES)) throw error;
         const transferMs = performance.now() - startTime - timeoutMs;
         // A timer may fire a little early.
-        if (transferMs > -TIMER_TOLERANCE_MS) {
+        const hasTimedOut = transferMs > -TIMER_TOLERANCE_MS;
+        if (hasTimedOut) {
           if (isSent) requestTimeoutMs *= 2;
           if (silentAddresses.has(address)) {
             discoveryTimeoutMs *= 2;
@@ -137,9 +191,16 @@ export class Router {
           if (attemptCount <= MAX_CREDITED_ATTEMPT_COUNT) deadline += transferMs;
           silentAddresses.add(address);
         }
-        this.#discoveryDeadlines.delete(address);
-        this.#address = address = this.#getNextAddress(address);
-        await waitForRetry(attemptCount);
+        const [failedAddress, isReply] = [address, !(error instanceof NoReplyError || error instanceof NotSentError)];
+        history.recordFailure(address, isReply);
+        address = this.#chooseNextAddress(address, error, history);
+        if (!isReply) {
+          this.#discoveryTimes.delete(failedAddress);
+          if (this.#address === failedAddress) this.#address = address;
+        }
+        // An unreachable node has done no work, unlike one that has replied or has let the request time out.
+        isPaid = isReply || (isSent && isUnknown && hasTimedOut);
+        await (isPaid ? this.payForRetry(attemptCount, deadline, signal) : waitForRetry(attemptCount));
         if (performance.now() >= deadline) {
           const code = error.code === "overloaded" ? "overloaded" : "unavailable";
           throw new QuireError(code, `no response within ${this.#timeoutMs} ms: ${error.message}`, { cause: error });
@@ -148,19 +209,51 @@ export class Router {
     }
   }
 
+  /** Backs off until the budget has paid for an attempt, deadline has passed, or the client is closed. */
+  async payForRetry(attemptCount: number, deadline: number, signal?: AbortSignal): Promise<void> {
+    do {
+      await waitForRetry(attemptCount);
+      signal?.throwIfAborted();
+      attemptCount += 2;
+    } while (performance.now() < deadline && !this.#transport.isClosed && !this.#budget.takeAttempt());
+  }
+
+  /** Keeps a refused request at the commit gateways: the fault is almost always the cluster's. */
+  #chooseNextAddress(address: string, error: QuireError, { refusingAddresses, unreachableAddresses }: FailureHistory): string {
+    const [gateways, isOverloaded] = [this.#gateways.filter((gateway) => !unreachableAddresses.has(gateway)), error.code === "overloaded"];
+    if (refusingAddresses.size === 0 || (gateways.length === 0 && !isOverloaded)) return this.#getNextAddress(address);
+    const isUntried = (candidate: string) => !refusingAddresses.has(candidate) && !unreachableAddresses.has(candidate);
+    let untried = gateways.find(isUntried);
+    if (!untried && !isOverloaded && performance.now() - this.#otherNodeTime >= OTHER_NODE_INTERVAL_MS) {
+      untried = this.#addresses.find(isUntried);
+      if (untried) this.#otherNodeTime = performance.now();
+    }
+    return untried ?? [...refusingAddresses].find((candidate) => gateways.includes(candidate)) ?? address;
+  }
+
   #getNextAddress(address: string): string {
     return this.#addresses[(this.#addresses.indexOf(address) + 1) % this.#addresses.length] ?? address;
   }
 
-  #fetchEndpoints(address: string, timeoutMs: number, signal?: AbortSignal): Promise<GetEndpointsResponse> {
+  #fetchEndpoints(address: string, timeoutMs: number): Promise<GetEndpointsResponse> {
     const lineage = this.#lineage;
-    return this.#transport.sendRequest(address, ClusterService.method.getEndpoints, { lineage }, { timeoutMs, clusterId: this.#clusterId, lineage, signal });
+    return this.#transport.sendRequest(address, ClusterService.method.getEndpoints, { lineage }, { timeoutMs, clusterId: this.#clusterId, lineage });
   }
 
-  /** Verifies the cluster of a node without a recent success, and updates the lineage and the addresses. */
-  async #discoverNodes(address: string, timeoutMs: number, signal?: AbortSignal): Promise<void> {
-    if (performance.now() < (this.#discoveryDeadlines.get(address) ?? 0)) return;
-    const { clusterId, lineage, endpoints } = await this.#fetchEndpoints(address, timeoutMs, signal);
+  /** Runs or joins a discovery at address, unless one has succeeded recently. */
+  async #verifyNode(address: string, timeoutMs: number, isRetry: boolean, signal?: AbortSignal): Promise<void> {
+    const intervalMs = this.#useDiscovery || isRetry ? DISCOVERY_INTERVAL_MS : VERIFICATION_INTERVAL_MS;
+    if (performance.now() - (this.#discoveryTimes.get(address) ?? -Infinity) < intervalMs) return;
+    signal?.throwIfAborted();
+    const running = this.#discoveries.get(address);
+    const discovery = running ?? this.#discoverNodes(address, timeoutMs).finally(() => this.#discoveries.delete(address));
+    this.#discoveries.set(address, discovery);
+    await joinDiscovery(discovery, address, running && timeoutMs, signal);
+  }
+
+  /** Verifies the cluster of a node, and updates the lineage and the addresses. */
+  async #discoverNodes(address: string, timeoutMs: number): Promise<void> {
+    const { clusterId, lineage, endpoints } = await this.#fetchEndpoints(address, timeoutMs);
     if (!lineage) {
       throw new QuireError("unavailable", `${address} runs release 0.4.0 or earlier, which ignores fields of this client's requests; upgrade the cluster`);
     }
@@ -169,9 +262,12 @@ export class Router {
     this.#lineage = lineage;
     if (this.#useDiscovery) {
       const downAddresses = new Set(endpoints.filter((node) => node.isDown).map((node) => node.address));
-      const addresses = new Set([...this.#seeds, ...sortByRank(endpoints, getNodeRank).map((node) => node.address)]);
+      const nodes = sortByRank(endpoints, getNodeRank);
+      const gateways = nodes.filter((node) => node.isCommitGateway && !node.isDown).map((node) => node.address);
+      this.#gateways = gateways.length > 0 ? gateways : this.#seeds;
+      const addresses = new Set([...this.#seeds, ...nodes.map((node) => node.address)]);
       this.#addresses = [...addresses].sort((a, b) => Number(downAddresses.has(a)) - Number(downAddresses.has(b)));
     }
-    this.#discoveryDeadlines.set(address, performance.now() + (this.#useDiscovery ? DISCOVERY_INTERVAL_MS : VERIFICATION_INTERVAL_MS));
+    this.#discoveryTimes.set(address, performance.now());
   }
 }

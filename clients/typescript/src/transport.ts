@@ -4,12 +4,20 @@ import https from "node:https";
 
 import { create, type DescMessage, type DescMethodUnary, fromBinary, type MessageInitShape, type MessageShape, toBinary } from "@bufbuild/protobuf";
 
-import { hasCode, NoReplyError, QuireError } from "./errors.js";
+import { hasCode, NoReplyError, NotSentError, QuireError } from "./errors.js";
 
 /** Every node certificate has this name, so a node is reachable at any address. */
 const NODE_SERVER_NAME = "node.quire.internal";
 const CONTENT_TYPE = "application/proto";
 const WRITE_CHUNK_BYTES = 64 << 10;
+/**
+ * A node counts the arrival of a request toward its deadline. Beyond the first PROMPT_BYTES, the deadline
+ * therefore allows for the slowest link that a node accepts.
+ */
+const PROMPT_BYTES = 16 << 10;
+const MIN_BYTES_PER_SECOND = 1 << 10;
+/** The header has at most 10 digits. */
+const MAX_DEADLINE_MS = 10 ** 10 - 1;
 const MIN_POOL_LIFETIME_MS = 1_000;
 
 /** The connections to one address. A failure retires it, since a load balancer may give new connections another node. */
@@ -44,6 +52,10 @@ export class Transport {
     }
   }
 
+  get isClosed(): boolean {
+    return this.#isClosed;
+  }
+
   close(): void {
     this.#isClosed = true;
     for (const pool of [...this.#poolsByAddress.values(), ...this.#retiredPools]) pool.agent.destroy();
@@ -57,12 +69,15 @@ export class Transport {
   ): Promise<MessageShape<Output>> {
     if (this.#isClosed) throw new QuireError("invalid_argument", "the client is closed");
     const body = encodeRequest(method.input, request);
+    const transferMs = (1000 * Math.max(body.length - PROMPT_BYTES, 0)) / MIN_BYTES_PER_SECOND;
+    const [startTime, deadlineMs] = [performance.now(), Math.min(Math.ceil(timeoutMs + transferMs), MAX_DEADLINE_MS)];
     // The node's interim responses restart the timeout while the request is in the buffers of a slow link.
     // An HTTP proxy drops Connection, and so gets none.
     const headers: http.OutgoingHttpHeaders = {
       "Content-Type": CONTENT_TYPE,
       "Content-Length": body.length,
       "Connect-Protocol-Version": "1",
+      "Connect-Timeout-Ms": deadlineMs,
       "Quire-Report-Progress": "1",
       Connection: "keep-alive, Quire-Report-Progress",
     };
@@ -79,7 +94,9 @@ export class Transport {
       return fromBinary(method.output, await postBody(url, { method: "POST", agent: pool.agent, headers, signal }, body, timeoutMs));
     } catch (cause) {
       signal?.throwIfAborted();
-      throw (failure = convertError(address, cause));
+      // An error after the deadline says nothing about the request.
+      const isLate = cause instanceof QuireError && performance.now() - startTime >= deadlineMs;
+      throw (failure = convertError(address, isLate ? new Error("the request timed out") : cause));
     } finally {
       this.#returnPool(address, pool, hasCode(failure, "unavailable"));
     }
@@ -167,5 +184,5 @@ function convertError(address: string, cause: unknown): QuireError {
   // A name with several addresses has an error for each.
   const errors = (cause instanceof AggregateError ? cause.errors : [cause]) as NodeJS.ErrnoException[];
   const isUnsent = errors.every(({ syscall }) => syscall === "connect" || syscall === "getaddrinfo");
-  return new (isUnsent ? QuireError : NoReplyError)("unavailable", `${address}: ${errors.map(({ message }) => message).join("; ")}`, { cause });
+  return new (isUnsent ? NotSentError : NoReplyError)("unavailable", `${address}: ${errors.map(({ message }) => message).join("; ")}`, { cause });
 }

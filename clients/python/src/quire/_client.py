@@ -2,7 +2,6 @@
 
 import copy
 import functools
-import itertools
 import os
 import time
 from collections.abc import Callable, Iterable, Iterator, Sequence
@@ -12,7 +11,7 @@ from quire._checkpoint import Checkpoint
 from quire._commit import Committer
 from quire._errors import QuireError
 from quire._retry import Result, TransactionRunner
-from quire._router import Router, wait_for_retry
+from quire._router import Router
 from quire._snapshot import Snapshot
 from quire._source import BinaryReader, SourceGuard
 from quire._transaction import Transaction
@@ -125,16 +124,21 @@ class Client:
 
     def _fetch_search_page(self, request: SearchRequest) -> SearchResponse:
         """Wait for max_wait_ms in total, also if a node refuses without waiting."""
-        deadline, attempt_counts = time.monotonic() + request.max_wait_ms / 1000, itertools.count(1)
+        deadline, attempt_count = time.monotonic() + request.max_wait_ms / 1000, 0
         while True:
             # Short waits detect a silent node early.
             request.max_wait_ms = max(1, min(SEARCH_POLL_WAIT_MS, int((deadline - time.monotonic()) * 1000)))
             try:
-                return self._router.send_request(request, SearchResponse, server_wait_ms=request.max_wait_ms)
+                return self._router.send_request(
+                    request, SearchResponse, server_wait_ms=request.max_wait_ms, is_paid=attempt_count > 0
+                )
             except QuireError as error:
-                if error.code != "index_unavailable" or time.monotonic() >= deadline:
+                if error.code != "index_unavailable":
                     raise
-            wait_for_retry(next(attempt_counts))
+                attempt_count += 1
+                self._router.pay_for_retry(attempt_count, deadline)
+                if time.monotonic() >= deadline:
+                    raise
 
     def watch_prefix(self, prefix: str, *, after: int = 0, with_progress: bool = False) -> Iterator[WatchedTransaction]:
         """Yield each transaction under prefix above version `after` once, whole and in version order.

@@ -1,9 +1,11 @@
 """Obtains the decision of one commit request."""
 
+import functools
 import random
 
 from quire._errors import QuireError
 from quire._router import TRANSIENT_CODES, DecisionState, Router
+from quire._shared import SharedCalls
 from quire.v1 import quire_pb2 as pb
 
 
@@ -34,6 +36,7 @@ class Committer:
         self._router = router
         # The values are the snapshots and the written keys.
         self._unresolved_commits: dict[str, tuple[int, WrittenKeys]] = {}
+        self._resolutions = SharedCalls()
 
     def get_outcome(self, transaction_id: str) -> pb.Outcome | None:
         try:
@@ -50,22 +53,26 @@ class Committer:
     def resolve_earlier_commits(self, request: pb.CommitRequest) -> None:
         """Decide the abandoned requests that could undo a write of request, or else any one, so that none remains.
 
-        Threads share the work without a lock, by taking the ids in a random order.
+        Threads share each resolution, and divide the work by taking the ids in a random order.
         """
         if not (unresolved := self._unresolved_commits.copy()):
             return
         written = WrittenKeys(request)
         ids = [transaction_id for transaction_id, (_, other) in unresolved.items() if written.overlaps_keys(other)]
-        for transaction_id in random.sample(ids or list(unresolved), len(ids) or 1):
-            if transaction_id not in self._unresolved_commits:
-                continue
-            try:
-                self.resolve_outcome(transaction_id, unresolved[transaction_id][0])
-            except QuireError as error:
-                # After these errors, the request cannot commit either.
-                if error.code not in ("outcome_expired", "snapshot_too_old", "invalid_argument"):
-                    raise
-            self._unresolved_commits.pop(transaction_id, None)
+        ids = ids or [other for other in unresolved if not self._resolutions.is_running(other)][:1]
+        for transaction_id in random.sample(ids, len(ids)):
+            self._resolutions.run_call(transaction_id, functools.partial(self._resolve_earlier_commit, transaction_id))
+
+    def _resolve_earlier_commit(self, transaction_id: str) -> None:
+        if not (commit := self._unresolved_commits.get(transaction_id)):
+            return
+        try:
+            self.resolve_outcome(transaction_id, commit[0])
+        except QuireError as error:
+            # After these errors, the request cannot commit either.
+            if error.code not in ("outcome_expired", "snapshot_too_old", "invalid_argument"):
+                raise
+        self._unresolved_commits.pop(transaction_id, None)
 
     def obtain_decision(self, request: pb.CommitRequest) -> pb.CommitResponse:
         """Return a response with an outcome. Errors other than outcome_unknown and outcome_expired had no effect."""

@@ -1,9 +1,11 @@
 """Single unary calls of the Connect protocol."""
 
 import contextlib
+import math
 import os
 import re
 import ssl
+import time
 from collections.abc import Callable
 from typing import TypeVar
 
@@ -19,6 +21,12 @@ Response = TypeVar("Response", bound=Message)
 # Every node certificate has this name, so a node is reachable at any address.
 NODE_SERVER_NAME = "node.quire.internal"
 CONTENT_TYPE = "application/proto"
+# A node counts the arrival of a request toward its deadline. Beyond the first PROMPT_BYTES, the deadline
+# therefore allows for the slowest link that a node accepts.
+PROMPT_BYTES = 16 << 10
+MIN_BYTES_PER_SECOND = 1 << 10
+# The header has at most 10 digits.
+MAX_DEADLINE_MS = 10**10 - 1
 HEADERS = {
     "Content-Type": CONTENT_TYPE,
     "Connect-Protocol-Version": "1",
@@ -34,6 +42,10 @@ PATHS_BY_REQUEST_TYPE = {
     for service in schema.services_by_name.values()
     for method in service.methods
 }
+
+
+class NotSentError(QuireError):
+    """No connection to the node could be opened."""
 
 
 class NoReplyError(QuireError):
@@ -67,15 +79,15 @@ class Transport:
         # A forked process neither uses nor closes an inherited pool: the parent reads from its sockets, and its locks
         # may have been held at the fork. The reference prevents finalizers from closing reused file descriptors.
         self._pools_by_pid = {os.getpid(): ConnectionPools(create_tls_context(ca_certificate))}
-        self._is_closed = False
+        self.is_closed = False
 
     def close(self) -> None:
-        self._is_closed = True
+        self.is_closed = True
         if pools := self._pools_by_pid.get(os.getpid()):
             pools.close()
 
     def _get_pools(self) -> ConnectionPools:
-        if self._is_closed:
+        if self.is_closed:
             raise QuireError("invalid_argument", "the client is closed")
         pid = os.getpid()
         if pid not in self._pools_by_pid:
@@ -109,23 +121,30 @@ class Transport:
         headers: dict[str, str],
     ) -> Response:
         try:
+            content = request.SerializeToString()
+            transfer_time = max(len(content) - PROMPT_BYTES, 0) / MIN_BYTES_PER_SECOND
+            deadline_ms = math.ceil(min(1000 * (timeout + transfer_time), MAX_DEADLINE_MS))
+            start_time = time.monotonic()
             response = pool.post(
                 f"{self._scheme}://{address}{PATHS_BY_REQUEST_TYPE[request.DESCRIPTOR.full_name]}",
-                content=request.SerializeToString(),
-                headers=headers,
+                content=content,
+                headers=headers | {"Connect-Timeout-Ms": str(deadline_ms)},
                 timeout=timeout,
                 extensions={"sni_hostname": NODE_SERVER_NAME},
             )
             if code := response.headers.get("Quire-Error-Code"):
+                if time.monotonic() - start_time >= deadline_ms / 1000:
+                    # The deadline has ended the call, which says nothing about the request.
+                    raise NoReplyError("unavailable", f"{address}: the request timed out")
                 raise QuireError(code, response.json().get("message", "").removeprefix(f"{code}: "))
             if response.status_code != httpx.codes.OK or response.headers.get("Content-Type") != CONTENT_TYPE:
                 raise NoReplyError("unavailable", f"{address}: HTTP {response.status_code} is no response of a node")
             return response_type.FromString(response.content)
         except (httpx.ConnectError, httpx.ConnectTimeout, httpx.InvalidURL) as error:
-            raise QuireError("unavailable", f"{address}: {error}") from error
+            raise NotSentError("unavailable", f"{address}: {error}") from error
         except (httpx.RequestError, DecodeError, ValueError) as error:
             raise NoReplyError("unavailable", f"{address}: {error}") from error
         except (RuntimeError, OSError) as error:
-            if not self._is_closed:
+            if not self.is_closed:
                 raise
             raise NoReplyError("unavailable", f"{address}: the client was closed during the request") from error
