@@ -7,39 +7,24 @@ import (
 
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/base/release"
-	"github.com/palisade-docs/quire/internal/rpc/api"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
 var baseSupport = release.Support{Release: "v0.5.0", Min: release.BaseClusterVersion, Max: release.BaseClusterVersion}
 
-func TestClientSendsNoFieldThatANodeWouldIgnore(t *testing.T) {
+func TestClientSendsNoRequestToANodeThatIgnoresUnknownFields(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		ctx, client := t.Context(), startMockCluster(t, 1, baseSupport).connectClient(t)
-		_, snapshotErr := client.SnapshotAt(ctx, mockSnapshot)
-		_, putErr := client.Put(api.WithVersioningDependency(ctx), "key", nil)
-		for field, err := range map[string]error{
-			"ReadRequest.history_snapshot": snapshotErr, "CommitRequest.depends_on_versioning": putErr,
-			"SetRestoreFenceRequest.snapshot": client.BeginRestoreFenceAt(ctx, "acme/", "source", mockSnapshot),
-		} {
-			requireError(t, err, quire.ErrUnavailable)
-			requireEqual(t, "presence of "+field+" in "+err.Error(), strings.Contains(err.Error(), field), true)
+		mock := startMockCluster(t, 1, baseSupport)
+		_, err := mock.connectClient(t).Put(t.Context(), "key", nil)
+		requireError(t, err, quire.ErrUnavailable)
+		for _, expected := range []string{"release v0.5.0", "upgrade the cluster, or use a client of its release"} {
+			requireEqual(t, "presence of "+expected+" in "+err.Error(), strings.Contains(err.Error(), expected), true)
 		}
-
-		_, err := client.Transact(ctx, func(tx *quire.Tx) error {
-			for range 2 {
-				if _, err := tx.List(ctx, "acme/"); err != nil {
-					return err
-				}
-			}
-			tx.Put("key", nil, quire.WithMetadata(map[string]string{"name": "value"}))
-			return nil
-		})
-		requireNoError(t, err)
+		requireEqual(t, "count of commit requests", len(selectRequests[quirev1.CommitRequest](mock.takeCalls())), 0)
 	})
 }
 
-func TestRequestWithANewFieldGoesToTheUpgradedNode(t *testing.T) {
+func TestRequestGoesToTheUpgradedNode(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		mock := startMockCluster(t, 3, baseSupport, baseSupport)
 		for range 10 {
@@ -52,15 +37,5 @@ func TestRequestWithANewFieldGoesToTheUpgradedNode(t *testing.T) {
 				requireEqual(t, "index of the gateway", call.gatewayIndex, 2)
 			}
 		}
-	})
-}
-
-func TestPinOfAnOpenSnapshotReachesANodeOfThePreviousRelease(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		mock := startMockCluster(t, 1, baseSupport)
-		snapshot, err := mock.connectClient(t).SnapshotAt(api.WithHistorySnapshot(t.Context(), mockSnapshot), mockSnapshot)
-		requireNoError(t, err)
-		requireEqual(t, "count of pin requests", len(selectRequests[quirev1.PinSnapshotRequest](mock.takeCalls())), 1)
-		requireNoError(t, snapshot.Close())
 	})
 }

@@ -145,7 +145,12 @@ func testNodeOfPreviousRelease(t *testing.T, s scenario) {
 		return response, err
 	})
 	config, version := s.buildPlaintextConfig(node.address), s.putObject(t, s.prefix+"a", "old")
-	requireValues(t, connectDriver(t, s.language, config).runCommand(s.newTransaction("get ~/a", "list ~/", "put ~/a new")), "old", s.prefix+"a")
+	if s.language == "go" {
+		// Its handshake names the release, so it refuses the node altogether.
+		s.putObject(t, s.prefix+"a", "new")
+	} else {
+		requireValues(t, connectDriver(t, s.language, config).runCommand(s.newTransaction("get ~/a", "list ~/", "put ~/a new")), "old", s.prefix+"a")
+	}
 	s.purgePrefix(t)
 	read := s.newSnapshotReads(version, "get ~/a")
 	requireCode(t, connectDriver(t, s.language, s.buildPlaintextConfig(node.address, s.startInterceptor(t, release.Support{}, forwardCall).address)).tryCommand(read), "snapshot_too_old")
@@ -156,11 +161,11 @@ func testNodeOfPreviousRelease(t *testing.T, s scenario) {
 		if result.Code == "" {
 			result = d.tryCommand(read)
 		}
-		if requireCode(t, result, "unavailable"); strings.Contains(result.Message, "history_snapshot") {
+		if requireCode(t, result, "unavailable"); strings.Contains(result.Message, "0.5.0, which ignores") {
 			return
 		}
 	}
-	t.Fatal("no error names the ignored field")
+	t.Fatal("no error names the release of the node")
 }
 
 func forwardCall(_ context.Context, _ proto.Message, forward func() (proto.Message, error)) (proto.Message, error) {

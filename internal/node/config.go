@@ -55,6 +55,8 @@ type Config struct {
 	ExtractorCommand []string
 	// Support replaces release.GetSupport, if set.
 	Support release.Support
+	// InitialClusterVersion is membership.Config.InitialClusterVersion.
+	InitialClusterVersion release.ClusterVersion
 	// IsBusy replaces heartbeat.Sender.IsBusy, if set.
 	IsBusy func() bool
 	// MaxVoterRelayBytesPerSecond replaces slicerelay.DefaultMaxVoterBytesPerSecond, if set.

@@ -143,7 +143,7 @@ func (n *Node) openDirectoryAndServe() error {
 		Node:    &topologypb.Node{Address: config.AdvertiseAddress, Host: config.Host, Zone: config.Zone, DeclaredRole: config.Role, BootId: config.BootID},
 		Support: config.Support, GetAppliedMap: n.getAppliedMap, GetAppliedVersion: n.getAppliedVersion, ReadUnappliedLog: n.readUnappliedLog, OnFatal: n.recordError,
 		PreserveHistory: n.preserveRunningHistory, HasSeenCommit: n.hasSeenCommit,
-		GetActiveKey: n.getActiveKey,
+		GetActiveKey: n.getActiveKey, InitialClusterVersion: config.InitialClusterVersion,
 	})
 	if err != nil {
 		return err

@@ -5,31 +5,18 @@ import (
 	"slices"
 	"strings"
 
-	"google.golang.org/protobuf/proto"
-
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/release"
 	"github.com/palisade-docs/quire/internal/rpc/api"
 )
 
-// RefuseMisreadCall is the transport.PoolConfig.CheckCall of a client. It sends no request to a node that would ignore a field
-// which changes its meaning, such as the filter of a search. A node of release.Legacy gets only the calls that describe it.
-func RefuseMisreadCall(methodName string, request any, support release.Support) error {
-	var refusal *errcode.Error
-	switch {
-	case support.Max >= release.ClusterVersion6:
+// RefuseMisreadCall is the transport.PoolConfig.CheckCall of a client. A node before release 0.6.0 would ignore a field that
+// changes the meaning of a request, such as the filter of a search, so it gets only the calls that describe it.
+func RefuseMisreadCall(methodName string, support release.Support) error {
+	if support.Max >= release.ClusterVersion6 || methodName == api.GetEndpoints.GetName() || methodName == api.GetClusterStatus.GetName() {
 		return nil
-	case support != release.Legacy:
-		field := findIgnoredField(request.(proto.Message).ProtoReflect())
-		if field == nil {
-			return nil
-		}
-		refusal = errcode.New(errcode.Unavailable, "the node runs release 0.5.0, which ignores the field %s; upgrade the cluster, or use a client of its release", field.FullName())
-	case methodName == api.GetEndpoints.GetName() || methodName == api.GetClusterStatus.GetName():
-		return nil
-	default:
-		refusal = errcode.New(errcode.Unavailable, "the node runs release %s, which ignores fields of this client's requests; upgrade the cluster, or use a client of its release", support.Release)
 	}
+	refusal := errcode.New(errcode.Unavailable, "the node runs release %s, which ignores fields of this client's requests; upgrade the cluster, or use a client of its release", support.Release)
 	refusal.IsLasting = true
 	return refusal
 }

@@ -82,7 +82,7 @@ func (m *Member) persistIdentity(identity *membershippb.Identity) error {
 
 // findCommonClusterVersion returns the latest cluster version of the nodes at endpoints, which have all answered a call.
 func (m *Member) findCommonClusterVersion(endpoints []string) release.ClusterVersion {
-	version := m.config.Support.Max
+	version := cmp.Or(m.config.InitialClusterVersion, m.config.Support.Max)
 	for _, endpoint := range endpoints {
 		version = min(version, m.config.Pool.GetPeer(transport.Target{Address: endpoint}).GetSupport().Max)
 	}

@@ -41,6 +41,8 @@ type Config struct {
 	Directory string
 	// Support defaults to that of this program.
 	Support release.Support
+	// InitialClusterVersion, unless it is 0, makes a new cluster start like one whose upgrade from that version is not finalized.
+	InitialClusterVersion release.ClusterVersion
 	// GetActiveKey, unless it is nil, returns the fingerprint that the node's cluster key has in a cluster, or 0.
 	GetActiveKey func(clusterID string) uint64
 	// Node has the address, host, zone and declared role.

@@ -83,9 +83,9 @@ func (p *Peer) recordSupport(header http.Header, refusal error) error {
 }
 
 // checkCall applies PoolConfig.CheckCall after the handshake. Behind a load balancer, a peer's connections may reach different releases.
-func (c *clientConnection) checkCall(method methodInfo, request encoder) error {
+func (c *clientConnection) checkCall(method methodInfo) error {
 	if check := c.peer.pool.config.CheckCall; check != nil {
-		return check(method.name, request, *cmp.Or(c.serverSupport.Load(), &release.Legacy))
+		return check(method.name, *cmp.Or(c.serverSupport.Load(), &release.Legacy))
 	}
 	return nil
 }

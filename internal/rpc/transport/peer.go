@@ -106,7 +106,7 @@ func (p *Peer) call(ctx context.Context, method methodInfo, request encoder) ([]
 	meter, _ := ctx.Value(transferMeterKey{}).(*TransferMeter)
 	err := p.useConnection(method.lane, func(connection *clientConnection) (err error) {
 		if err = connection.waitUntilDialed(ctx); err == nil {
-			err = connection.checkCall(method, request)
+			err = connection.checkCall(method)
 		}
 		if err == nil {
 			payload, payloadBytes := connection.addTrailer(ctx, trace, request, requestBytes)

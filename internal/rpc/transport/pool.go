@@ -38,8 +38,8 @@ type PoolConfig struct {
 	// GetSupport is nil for a client. OnMismatch, unless it is nil, gets the error of each handshake with an incompatible node.
 	GetSupport func() release.Support
 	OnMismatch func(error)
-	// CheckCall, unless it is nil, may refuse to send request to a node with support.
-	CheckCall func(methodName string, request any, support release.Support) error
+	// CheckCall, unless it is nil, may refuse to call a node with support.
+	CheckCall func(methodName string, support release.Support) error
 	// Local, unless it is nil, serves calls to LocalAddress without encoding or a connection.
 	Local        *Server
 	LocalAddress string

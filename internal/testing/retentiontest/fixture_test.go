@@ -31,22 +31,20 @@ type fixture struct {
 	cluster *testcluster.Cluster
 	client  *quire.Client
 	random  *rand.Rand
-	// support is that of each node that starts.
-	support release.Support
 	// clockOffset is added to the wall clocks of all nodes.
 	clockOffset atomic.Int64
 }
 
 func runFixture(t *testing.T, nodeCount int, run func(*fixture)) {
-	runFixtureOnRelease(t, nodeCount, release.GetSupport(), run)
+	runFixtureAtClusterVersion(t, nodeCount, release.GetSupport().Max, run)
 }
 
-func runFixtureOnRelease(t *testing.T, nodeCount int, support release.Support, run func(*fixture)) {
+func runFixtureAtClusterVersion(t *testing.T, nodeCount int, clusterVersion release.ClusterVersion, run func(*fixture)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
-		f := &fixture{T: t, support: support, random: rand.New(rand.NewPCG(1, 2))}
+		f := &fixture{T: t, random: rand.New(rand.NewPCG(1, 2))}
 		setClock := func(_ int, config *node.Config) {
-			config.Support = f.support
+			config.InitialClusterVersion = clusterVersion
 			config.Clock = func() time.Time { return time.Now().Add(time.Duration(f.clockOffset.Load())) }
 		}
 		f.cluster = testcluster.Start(t, testcluster.Options{NodeCount: nodeCount, ConfigureNode: setClock, HasInitialGap: true, Init: quire.InitOptions{

@@ -9,7 +9,6 @@ import (
 )
 
 func (f *fixture) upgradeAndFinalize() {
-	f.support = release.GetSupport()
 	f.cluster.CutPower(0)
 	f.cluster.Restart(0)
 	f.cluster.WaitUntilHealthy(time.Minute)
@@ -54,7 +53,7 @@ func TestNestedRetentionsKeepEachOthersHistory(t *testing.T) {
 }
 
 func TestRetentionIsNotShortenedBelowANewerOneBeforeTheUpgradeIsFinalized(t *testing.T) {
-	runFixtureOnRelease(t, 1, release.Support{Release: "0.5.0", Min: release.BaseClusterVersion, Max: release.BaseClusterVersion}, func(f *fixture) {
+	runFixtureAtClusterVersion(t, 1, release.BaseClusterVersion, func(f *fixture) {
 		f.setRetention("a/legal/", time.Minute)
 		time.Sleep(time.Second)
 		f.setRetention("a/", time.Hour)
@@ -65,7 +64,7 @@ func TestRetentionIsNotShortenedBelowANewerOneBeforeTheUpgradeIsFinalized(t *tes
 }
 
 func TestShorterLifecycleSparesAWiderRetentionFromBeforeTheUpgrade(t *testing.T) {
-	runFixtureOnRelease(t, 1, release.Support{Release: "0.5.0", Min: release.BaseClusterVersion, Max: release.BaseClusterVersion}, func(f *fixture) {
+	runFixtureAtClusterVersion(t, 1, release.BaseClusterVersion, func(f *fixture) {
 		f.enableVersioning("b/", time.Hour)
 		version := f.putText("b/a", "retained")
 		f.putText("b/a", "new")
@@ -80,7 +79,7 @@ func TestShorterLifecycleSparesAWiderRetentionFromBeforeTheUpgrade(t *testing.T)
 }
 
 func TestNestedRetentionFromBeforeTheUpgradeKeepsTheEnclosingHistory(t *testing.T) {
-	runFixtureOnRelease(t, 1, release.Support{Release: "0.5.0", Min: release.BaseClusterVersion, Max: release.BaseClusterVersion}, func(f *fixture) {
+	runFixtureAtClusterVersion(t, 1, release.BaseClusterVersion, func(f *fixture) {
 		body := f.generateBody(100_000)
 		f.setRetention("a/", time.Hour)
 		f.enableVersioning("b/", time.Hour)
@@ -113,7 +112,7 @@ func TestLengthenedRetentionKeepsTheOverlappingHistoryBeforeTheUpgradeIsFinalize
 	for _, prefixes := range [][2]string{{"a/legal/", "a/"}, {"a/", "a/legal/"}} {
 		lengthened, removed := prefixes[0], prefixes[1]
 		t.Run(lengthened, func(t *testing.T) {
-			runFixtureOnRelease(t, 1, release.Support{Release: "0.5.0", Min: release.BaseClusterVersion, Max: release.BaseClusterVersion}, func(f *fixture) {
+			runFixtureAtClusterVersion(t, 1, release.BaseClusterVersion, func(f *fixture) {
 				f.setRetention(lengthened, time.Minute)
 				f.setRetention(removed, time.Hour)
 				version := f.putText("a/legal/contract", "retained")
@@ -131,7 +130,7 @@ func TestLengthenedRetentionKeepsTheOverlappingHistoryBeforeTheUpgradeIsFinalize
 }
 
 func TestOutageHidesNoYoungRetentionBeforeTheUpgradeIsFinalized(t *testing.T) {
-	runFixtureOnRelease(t, 1, release.Support{Release: "0.5.0", Min: release.BaseClusterVersion, Max: release.BaseClusterVersion}, func(f *fixture) {
+	runFixtureAtClusterVersion(t, 1, release.BaseClusterVersion, func(f *fixture) {
 		f.setRetention("a/", time.Hour)
 		time.Sleep(time.Minute)
 		f.setRetention("a/legal/", time.Hour)
@@ -164,7 +163,7 @@ func TestRetentionOfAVersionedBucketTakesOverTheEnclosingHistory(t *testing.T) {
 }
 
 func TestPurgeHasNoBoundBeforeTheUpgradeIsFinalized(t *testing.T) {
-	runFixtureOnRelease(t, 1, release.Support{Release: "0.5.0", Min: release.BaseClusterVersion, Max: release.BaseClusterVersion}, func(f *fixture) {
+	runFixtureAtClusterVersion(t, 1, release.BaseClusterVersion, func(f *fixture) {
 		f.setRetention("t/", time.Hour)
 		version := f.putText("t/1/a", "1")
 		requireValue(f.client.Purge(f.Context(), "t/9/"))

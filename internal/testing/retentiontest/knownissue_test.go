@@ -11,8 +11,7 @@ import (
 
 func TestKnownIssuePurgeEndsAReadOfARetainedVersionBeforeTheUpgradeIsFinalized(t *testing.T) {
 	knownissue.ExpectFailure(t, "precedes the purge")
-	runFixtureOnRelease(t, 1, release.Support{Release: "0.5.0", Min: release.BaseClusterVersion, Max: release.BaseClusterVersion}, func(f *fixture) {
-		f.support = release.GetSupport()
+	runFixtureAtClusterVersion(t, 1, release.BaseClusterVersion, func(f *fixture) {
 		f.cluster.Stop(0)
 		f.cluster.Restart(0)
 		f.cluster.WaitUntilHealthy(time.Minute)
@@ -31,7 +30,7 @@ func TestKnownIssuePurgeEndsAReadOfARetainedVersionBeforeTheUpgradeIsFinalized(t
 
 func TestKnownIssueVersioningFromBeforeTheUpgradeExtendsEarlierHistory(t *testing.T) {
 	knownissue.ExpectFailure(t, "expected its expiry after 5 minutes")
-	runFixtureOnRelease(t, 1, release.Support{Release: "0.6.0", Min: release.BaseClusterVersion, Max: release.ClusterVersion6}, func(f *fixture) {
+	runFixtureAtClusterVersion(t, 1, release.ClusterVersion6, func(f *fixture) {
 		f.setRetention("b/", 5*time.Minute)
 		version := f.putText("b/a", "replaced")
 		f.putText("b/a", "current")

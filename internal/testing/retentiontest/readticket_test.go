@@ -87,7 +87,7 @@ func TestTicketBelowTheReadFloorExemptsNoLaterSnapshot(t *testing.T) {
 
 // No node issues a ticket, since one of release 0.6.0 would refuse the field.
 func TestOpenSnapshotOutlastsAPurgeBeforeTheUpgradeIsFinalized(t *testing.T) {
-	runFixtureOnRelease(t, 1, release.Support{Release: "0.6.0", Min: release.BaseClusterVersion, Max: release.ClusterVersion6}, func(f *fixture) {
+	runFixtureAtClusterVersion(t, 1, release.ClusterVersion6, func(f *fixture) {
 		version := f.putText("t/a", "old")
 		snapshot := requireValue(f.client.Snapshot(f.Context()))
 		defer snapshot.Close()

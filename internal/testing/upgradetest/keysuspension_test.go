@@ -102,7 +102,7 @@ func TestKnownIssueOldClusterKeyRevivesTokensBeforeTheUpgradeIsFinalized(t *test
 	knownissue.ExpectFailure(t, "the token got error <nil>")
 	synctest.Test(t, func(t *testing.T) {
 		f := startRotationFixture(t, func(config *node.Config) {
-			config.Support = release.Support{Release: "0.5.0", Min: release.BaseClusterVersion, Max: release.BaseClusterVersion}
+			config.InitialClusterVersion = release.BaseClusterVersion
 		})
 		token := f.createToken()
 		f.restartWithKey(f.nextKey)

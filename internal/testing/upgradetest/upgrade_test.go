@@ -243,9 +243,19 @@ func TestNodeServesOnlyWithAnAdjacentRelease(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const step = "runs release 0.5.0, which cannot serve with release"
 		skipped := release.Support{Release: "0.5.0", Min: release.BaseClusterVersion, Max: release.BaseClusterVersion}
-		f := startUpgradeFixture(t, skipped, skipped, skipped)
+		// A client refuses the skipped release, so its data is written by a node that allows a rollback to it.
+		f := &upgradeFixture{t: t, releases: make([]release.Support, 3)}
+		f.Cluster = testcluster.Start(t, testcluster.Options{NodeCount: len(f.releases), ConfigureNode: func(index int, config *node.Config) {
+			config.Support, config.InitialClusterVersion = f.releases[index], release.BaseClusterVersion
+		}})
 		_, err := f.Connect().Put(t.Context(), "key", []byte("body"))
 		requireNoError(t, err)
+		f.CutPower(0, 1, 2)
+		for index := range f.releases {
+			f.releases[index] = skipped
+			f.Restart(index)
+		}
+		time.Sleep(time.Minute)
 		f.releases[0] = release.GetSupport()
 		f.Restart(0)
 		time.Sleep(10 * time.Second)

@@ -86,11 +86,9 @@ func TestRestoreKeepsTheHistoryThatAnOutageExtended(t *testing.T) {
 
 // startUnfinalizedCluster returns a cluster that was upgraded from release 0.5.0, and awaits FinalizeUpgrade.
 func startUnfinalizedCluster(t *testing.T) *testcluster.Cluster {
-	support := release.Support{Release: "0.5.0", Min: release.BaseClusterVersion, Max: release.BaseClusterVersion}
-	upgraded := testcluster.Start(t, testcluster.Options{NodeCount: 1, ConfigureNode: func(_ int, config *node.Config) { config.Support = support }})
-	upgraded.Stop(0)
-	support = release.GetSupport()
-	upgraded.Restart(0)
+	upgraded := testcluster.Start(t, testcluster.Options{NodeCount: 1, ConfigureNode: func(_ int, config *node.Config) {
+		config.InitialClusterVersion = release.BaseClusterVersion
+	}})
 	upgraded.WaitUntilHealthy(time.Minute)
 	time.Sleep(10 * time.Second)
 	return upgraded

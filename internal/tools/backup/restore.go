@@ -80,7 +80,7 @@ func (r *restorer) restoreCluster(ctx context.Context) (Summary, error) {
 		return Summary{}, err
 	}
 	if !isResumed {
-		if err := runSteps(ctx, r.checkErasure, r.requireUpgradedNode, r.fenceEmptyCluster); err != nil {
+		if err := runSteps(ctx, r.checkErasure, r.fenceEmptyCluster); err != nil {
 			return Summary{}, err
 		}
 	}
@@ -189,20 +189,6 @@ func (r *restorer) checkErasure(ctx context.Context) error {
 		} else if len(listing.Entries) > 0 && !r.options.CanErase {
 			return fmt.Errorf("%w, such as those of prefix %q", ErrErasureNotAllowed, strings.TrimPrefix(listing.Entries[0].Key, prefix))
 		}
-	}
-	return nil
-}
-
-// requireUpgradedNode fails before the first change if beginFence would fail after it. The client sends
-// no node of release 0.5.0 the snapshot of a fence, nor a read at a stated version.
-func (r *restorer) requireUpgradedNode(ctx context.Context) error {
-	reads := quire.Reads{Stats: []string{r.markerKey}}
-	current, err := r.client.Read(ctx, reads)
-	if err != nil {
-		return err
-	}
-	if _, err = r.client.ReadAt(ctx, current.Version, reads); err != nil {
-		return fmt.Errorf("a restore needs a running node of release 0.6.0 or later: %w", err)
 	}
 	return nil
 }

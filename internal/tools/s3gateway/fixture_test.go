@@ -53,14 +53,14 @@ type fixture struct {
 	stopGateway       func()
 	// commits, if an option sets it, is the listener of a node without a cluster key.
 	commits *commitdelay.Listener
-	// support, if an option sets it, is that of the node.
-	support release.Support
+	// initialClusterVersion, if an option sets it, is that of the cluster.
+	initialClusterVersion release.ClusterVersion
 	// nodeTracer may be nil.
 	nodeTracer oteltrace.Tracer
 }
 
 func withBaseClusterVersion(f *fixture) {
-	f.support = release.Support{Release: "0.5.0", Min: release.BaseClusterVersion, Max: release.BaseClusterVersion}
+	f.initialClusterVersion = release.BaseClusterVersion
 }
 
 type fixtureOption func(*fixture)
@@ -83,7 +83,7 @@ func startFixtureWithSettings(t *testing.T, settings quire.InitOptions, options 
 	for _, option := range options {
 		option(f)
 	}
-	nodeConfig := node.Config{DataDirectory: "/data", FS: f.fileSystem, Listener: f.listenOnLoopback(), Support: f.support, Tracer: f.nodeTracer}
+	nodeConfig := node.Config{DataDirectory: "/data", FS: f.fileSystem, Listener: f.listenOnLoopback(), InitialClusterVersion: f.initialClusterVersion, Tracer: f.nodeTracer}
 	f.config.Cluster.Endpoints = []string{nodeConfig.Listener.Addr().String()}
 	if f.commits != nil {
 		f.commits.Listener, nodeConfig.Listener = nodeConfig.Listener, f.commits

@@ -2710,8 +2710,6 @@ type TakeTurnRequest struct {
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	// How long the turn lasts without a commit or a renewal: at most 2,000, or 8,000 with prefixes or lease.
 	HoldMs uint32 `protobuf:"varint,2,opt,name=hold_ms,json=holdMs,proto3" json:"hold_ms,omitempty"`
-	// Has no effect: writers wait for every turn of TakeTurn.
-	Exclusive bool `protobuf:"varint,3,opt,name=exclusive,proto3" json:"exclusive,omitempty"`
 	// The turn also blocks all writers under these prefixes.
 	Prefixes []string `protobuf:"bytes,4,rep,name=prefixes,proto3" json:"prefixes,omitempty"`
 	// From CommitResponse. It replaces the keys that name and prefixes would block.
@@ -2767,13 +2765,6 @@ func (x *TakeTurnRequest) GetHoldMs() uint32 {
 		return x.HoldMs
 	}
 	return 0
-}
-
-func (x *TakeTurnRequest) GetExclusive() bool {
-	if x != nil {
-		return x.Exclusive
-	}
-	return false
 }
 
 func (x *TakeTurnRequest) GetPrefixes() []string {
@@ -6527,15 +6518,14 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\n" +
 	"Contention\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
-	"\thas_queue\x18\x02 \x01(\bR\bhasQueue\"\xce\x01\n" +
+	"\thas_queue\x18\x02 \x01(\bR\bhasQueue\"\xb6\x01\n" +
 	"\x0fTakeTurnRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x17\n" +
-	"\ahold_ms\x18\x02 \x01(\rR\x06holdMs\x12\x1c\n" +
-	"\texclusive\x18\x03 \x01(\bR\texclusive\x12\x1a\n" +
+	"\ahold_ms\x18\x02 \x01(\rR\x06holdMs\x12\x1a\n" +
 	"\bprefixes\x18\x04 \x03(\tR\bprefixes\x12\x14\n" +
 	"\x05lease\x18\x05 \x01(\fR\x05lease\x12\x17\n" +
 	"\aturn_id\x18\x06 \x01(\aR\x06turnId\x12%\n" +
-	"\x0erenewed_ticket\x18\a \x01(\x06R\rrenewedTicket\"e\n" +
+	"\x0erenewed_ticket\x18\a \x01(\x06R\rrenewedTicketJ\x04\b\x03\x10\x04\"e\n" +
 	"\x10TakeTurnResponse\x12\x16\n" +
 	"\x06ticket\x18\x01 \x01(\x06R\x06ticket\x12\x1a\n" +
 	"\bsnapshot\x18\x02 \x01(\x04R\bsnapshot\x12\x1d\n" +

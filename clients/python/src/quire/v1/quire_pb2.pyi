@@ -483,22 +483,20 @@ class Contention(_message.Message):
     def __init__(self, name: _Optional[str] = ..., has_queue: _Optional[bool] = ...) -> None: ...
 
 class TakeTurnRequest(_message.Message):
-    __slots__ = ("name", "hold_ms", "exclusive", "prefixes", "lease", "turn_id", "renewed_ticket")
+    __slots__ = ("name", "hold_ms", "prefixes", "lease", "turn_id", "renewed_ticket")
     NAME_FIELD_NUMBER: _ClassVar[int]
     HOLD_MS_FIELD_NUMBER: _ClassVar[int]
-    EXCLUSIVE_FIELD_NUMBER: _ClassVar[int]
     PREFIXES_FIELD_NUMBER: _ClassVar[int]
     LEASE_FIELD_NUMBER: _ClassVar[int]
     TURN_ID_FIELD_NUMBER: _ClassVar[int]
     RENEWED_TICKET_FIELD_NUMBER: _ClassVar[int]
     name: str
     hold_ms: int
-    exclusive: bool
     prefixes: _containers.RepeatedScalarFieldContainer[str]
     lease: bytes
     turn_id: int
     renewed_ticket: int
-    def __init__(self, name: _Optional[str] = ..., hold_ms: _Optional[int] = ..., exclusive: _Optional[bool] = ..., prefixes: _Optional[_Iterable[str]] = ..., lease: _Optional[bytes] = ..., turn_id: _Optional[int] = ..., renewed_ticket: _Optional[int] = ...) -> None: ...
+    def __init__(self, name: _Optional[str] = ..., hold_ms: _Optional[int] = ..., prefixes: _Optional[_Iterable[str]] = ..., lease: _Optional[bytes] = ..., turn_id: _Optional[int] = ..., renewed_ticket: _Optional[int] = ...) -> None: ...
 
 class TakeTurnResponse(_message.Message):
     __slots__ = ("ticket", "snapshot", "is_pending")
