@@ -214,6 +214,7 @@ A prefix gives the class: CI for an unreliable check, L for a loss, W for a wron
 - [A node that lost large packets was ready and healthy](bugs/bug-D1-mtu-mismatch.md)
 - [Resumed watches stopped all commits](bugs/bug-resumed-watches-stall-commits.md)
 - [An interrupted fallocate counted as a failure](bugs/bug-interrupted-fallocate.md)
+- [One damaged old value kept a replica from supplying any range](bugs/bug-staged-import-reads-unrelated-damage.md)
 - CI1: [A turn was granted at an expired version](bugs/bug-CI1-turn-at-expired-version.md)
 - CI2: [A test counted a resent feed page as a second delivery](bugs/bug-CI2-bundle-counted-twice.md)
 - CI3: [A test demanded no abort on cold connections](bugs/bug-CI3-abort-on-cold-connections.md)

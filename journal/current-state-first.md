@@ -20,7 +20,7 @@ without a change to any of those rules. Its older reads get `unavailable`. The s
 | Import at the oldest floor, and replay the journal | Rejected. It needs a journal as old as the pin, and works only for an empty replica |
 
 **Costs and limits.** Each batch scans all history of its sources, also for one stripe; those bytes count a sixteenth toward the rate. The scan may meet the records of a range that its source dropped and
-imported again. They repeat true values, unless that source was wrong at the time. The export in key order remains for sources of 0.6.0, the collector and rewinds.
+imported again. They repeat true values, unless that source was wrong at the time. The export in key order remains for sources of 0.6.0, [those with a damaged segment](bugs/bug-staged-import-reads-unrelated-damage.md), the collector and rewinds.
 The volume of a repair is unchanged, so [H20](bugs/bug-H20-slow-repair.md) stays open in that respect.
 
 **Measured**, one run each unless stated, with three processes, 500,000 objects and 4,000 transactions/s offered, on a machine with a load average of 80 to 140 on 32 cores. The runs are a third of the

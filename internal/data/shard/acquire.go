@@ -118,7 +118,7 @@ func (c *reconciler) importBatch(ctx context.Context, offers []*probe) error {
 	return ignoreBlockedCheckpoint(c.writeCheckpoint(ctx))
 }
 
-// importInKeyOrder is importInStages for sources of release 0.6.0, which export all versions of one key after the other.
+// importInKeyOrder is importInStages for sources of release 0.6.0 and those that refuse the stages. They export all versions of one key after the other.
 func (c *reconciler) importInKeyOrder(ctx context.Context, offers []*probe, through keyspace.Version) error {
 	deadline := time.Now().Add(maxBatchDuration)
 	for _, offer := range offers {

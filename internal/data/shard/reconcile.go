@@ -39,6 +39,8 @@ type reconciler struct {
 	lastProbeError error
 	// needsJournalStarts is that field of each shardpb.ProbeRequest.
 	needsJournalStarts bool
+	// needsKeyOrder is set if a source has refused an import in stages since the replica has converged.
+	needsKeyOrder bool
 }
 
 func (r *Replica) runReconciliation(ctx context.Context) error {
@@ -51,7 +53,7 @@ func (r *Replica) runReconciliation(ctx context.Context) error {
 			return err
 		}
 		if isConverged {
-			delay, waitedDuration, c.lastProbeError = minReconcileDelay, 0, nil
+			delay, waitedDuration, c.lastProbeError, c.needsKeyOrder = minReconcileDelay, 0, nil, false
 			select {
 			case <-state.Superseded:
 			case <-r.reconcileSignal:

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -38,24 +39,27 @@ var errImportAbandoned = errors.New("the ranges are no longer assigned, or the r
 
 func (c *reconciler) canImportInStages() bool {
 	_, hasHistories := c.store.(store.HistoryStore)
-	return hasHistories && topology.GetClusterVersion(c.clusterMap.ClusterMap) >= release.ClusterVersion7
+	return hasHistories && !c.needsKeyOrder && topology.GetClusterVersion(c.clusterMap.ClusterMap) >= release.ClusterVersion7
 }
 
 // importInStages copies the ranges that offers hold, which are tracked above the version through. It returns only errors of local storage.
 func (c *reconciler) importInStages(ctx context.Context, offers []*probe, through keyspace.Version) error {
 	var imports errgroup.Group
+	var isRefused atomic.Bool
 	writeSlot := newLock()
 	for _, offer := range offers {
 		imports.Go(func() error {
 			err := (&stagedImport{Replica: c.Replica, source: offer.peerID, offered: offer.held, through: through, writeSlot: writeSlot}).runStages(ctx)
 			if failure, isSourceError := errors.AsType[sourceError](err); isSourceError {
 				c.env.Logger.Debug("range transfer failed", "source", offer.peerID, "ranges", offer.held, "error", failure.error)
+				isRefused.CompareAndSwap(false, errcode.Has(failure.error, errcode.InvalidArgument))
 				return nil
 			}
 			return err
 		})
 	}
 	err := imports.Wait()
+	c.needsKeyOrder = isRefused.Load()
 	c.refreshAssignment()
 	return cmp.Or(err, c.writeLock.run(ctx, func() error {
 		c.updateRanges(func(next *rangeState) { next.current, next.currentVersion, next.dropCount = nil, 0, next.dropCount+1 })
@@ -216,7 +220,8 @@ func (t *stagedImport) callSource(ctx context.Context, request *shardpb.Transfer
 	for attemptCount := 1; ; attemptCount++ {
 		callContext, cancel := context.WithTimeout(ctx, exportPageTimeout)
 		response, err := transferMethod.Call(callContext, t.env.Peers.GetPeer(t.source), request)
-		if cancel(); err == nil || errcode.Has(err, errcode.PreconditionFailed) || attemptCount == maxTransferAttemptCount || !lifetime.Sleep(ctx, minReconcileDelay) {
+		if cancel(); err == nil || errcode.Has(err, errcode.PreconditionFailed) || errcode.Has(err, errcode.InvalidArgument) ||
+			attemptCount == maxTransferAttemptCount || !lifetime.Sleep(ctx, minReconcileDelay) {
 			return response, err
 		}
 	}

@@ -1,13 +1,19 @@
 package shard
 
 import (
+	"bytes"
 	"context"
+	"errors"
 	"fmt"
+	"io"
+	"math/rand/v2"
+	"path"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus/testutil"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
@@ -118,6 +124,71 @@ func TestImportCopiesOldValuesBelowTheReadFloorOnlyInPinnedRanges(t *testing.T) 
 		c.checkReplica(2, version, keyspace.FullRange)
 		if importedBytes := testutil.ToFloat64(c.replicas[2].metrics.importedBytes); importedBytes > 3*valueBytes {
 			t.Errorf("the replica has imported %v bytes, expected one value of %d and the small pinned ones", importedBytes, valueBytes)
+		}
+	})
+}
+
+// corruptOldValue flips one bit in each stored copy of value, which is incompressible, in the store of a stopped node.
+func corruptOldValue(t *testing.T, disk vfs.FS, value string) {
+	directory := path.Join(replicaDirectory, storeDirectory)
+	names, err := disk.List(directory)
+	if err != nil {
+		t.Fatal(err)
+	}
+	corruptedCount := 0
+	for _, name := range names {
+		file, err := disk.OpenReadWrite(path.Join(directory, name), vfs.WriteCategoryUnspecified)
+		if err != nil {
+			t.Fatal(err)
+		}
+		content, err := io.ReadAll(file)
+		if offset := bytes.Index(content, []byte(value[:32])); err == nil && offset >= 0 {
+			_, err = file.WriteAt([]byte{content[offset] ^ 1}, int64(offset))
+			corruptedCount++
+		}
+		if err := errors.Join(err, file.Sync(), file.Close()); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if corruptedCount == 0 {
+		t.Fatalf("no file in %s has the old value", directory)
+	}
+}
+
+// Each of the two replicas has the only readable copy of the pinned values of one shard.
+func TestReplicasWithDamagedHistoriesRepairEachOther(t *testing.T) {
+	runLatestCluster(t, 2, []shardSpec{newShard("", 1, 2), newShard("m", 1, 2)}, func(t *testing.T, c *testCluster) {
+		keys, values, random := []string{"a", "m"}, make([]string, 2), rand.NewChaCha8([32]byte{})
+		var pinnedVersion keyspace.Version
+		for index, key := range keys {
+			value := make([]byte, 100_000)
+			_, _ = random.Read(value)
+			values[index] = string(value)
+			pinnedVersion = c.put(key, values[index])
+		}
+		c.put("a", "current")
+		c.put("m", "current")
+		version := c.fillAndTruncate(0)
+		c.updateWatermarks(func(marks *topologypb.Watermarks) {
+			marks.ReadFloor, marks.Pins = version, []*topologypb.Pin{{Version: pinnedVersion, Range: topology.EncodeRange(keyspace.FullRange)}}
+		})
+		disks := []vfs.FS{c.stopNode(1), c.stopNode(2)}
+		for index, disk := range disks {
+			corruptOldValue(t, disk, values[index])
+			c.startNode(topology.NodeID(index+1), disk)
+		}
+		// The reads also find the damage.
+		c.waitUntil("both replicas serve the pinned version", func() bool {
+			errs := make([]error, len(disks))
+			for index := range disks {
+				_, errs[index] = c.replicas[topology.NodeID(index+1)].listEntries(pinnedVersion, HistoryScope{}, ListOptions{Range: keyspace.FullRange, Limit: 1 << 30, MaxBytes: 1 << 30})
+			}
+			return errors.Join(errs...) == nil
+		})
+		c.waitUntilConverged()
+		for id := range c.replicas {
+			c.checkReplica(id, pinnedVersion, keyspace.FullRange)
+			c.checkReplica(id, version, keyspace.FullRange)
 		}
 	})
 }

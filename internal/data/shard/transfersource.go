@@ -2,6 +2,7 @@ package shard
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
@@ -18,6 +19,7 @@ const scanCostDivisor = 16
 
 var transferMethod = transport.NewMethod[shardpb.TransferRequest, shardpb.TransferResponse]("shard.Transfer", transport.LaneBulk)
 
+// handleTransfer returns InvalidArgument if only an export in key order can succeed.
 func (r *Replica) handleTransfer(ctx context.Context, request *shardpb.TransferRequest) (*shardpb.TransferResponse, error) {
 	ranges := topology.DecodeRangeSet(request.Ranges)
 	histories, hasHistories := r.store.(store.HistoryStore)
@@ -33,6 +35,10 @@ func (r *Replica) handleTransfer(ctx context.Context, request *shardpb.TransferR
 	var err error
 	if request.IsHistory {
 		page, err = histories.ExportHistory(ranges, request.Through, store.HistoryCursor{Position: request.CursorPosition, End: request.CursorEnd}, r.options.TransferPageBytes)
+		// The damaged record may belong to another range, or to a dropped one. An export in key order reads only those of ranges.
+		if errors.Is(err, store.ErrCorrupt) {
+			return nil, errcode.New(errcode.InvalidArgument, "node %d cannot read all its old values: %v", r.env.NodeID, err)
+		}
 		entries, response.Durations = make([]object.Entry, len(page.Values)), make([]uint64, len(page.Values))
 		for index, value := range page.Values {
 			entries[index], response.Durations[index] = value.Entry, value.End-value.Version

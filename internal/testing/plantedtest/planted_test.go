@@ -129,6 +129,11 @@ var defects = []defect{
 		"data/shard", "TestImportStartsAgainAfterARestartOfItsSource", `has continued the transfer`,
 	},
 	{
+		"repeat_a_refused_import_in_stages",
+		"data/shard/stagedimport.go", " && !c.needsKeyOrder", "",
+		"data/shard", "TestReplicasWithDamagedHistoriesRepairEachOther", `timeout while waiting until both replicas serve`,
+	},
+	{
 		"omit_the_open_segment_from_a_transfer",
 		"data/shard/store/pagestore/historytransfer.go", "s.history.sealSegment()", "",
 		"data/shard/store/pagestore", "TestRangesImportedInStagesMatchPebbleStore", `differ|Get at version`,
