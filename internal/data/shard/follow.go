@@ -51,7 +51,10 @@ func (r *Replica) followFeed(ctx context.Context) error {
 	replayer := &peerReplayer{reconciler: reconciler{Replica: r, needsJournalStarts: true}, failureCounts: map[topology.NodeID]int{}}
 	for retryDelay := minRetryDelay; ctx.Err() == nil; {
 		startTime := time.Now()
-		err := r.pollAndApply(ctx)
+		err := replayer.replayBacklog(ctx)
+		if err == nil {
+			err = r.pollAndApply(ctx)
+		}
 		if truncation, isTruncated := errors.AsType[truncationError](err); isTruncated {
 			applied := r.progress.getApplied()
 			if err = replayer.catchUp(ctx, truncation); r.progress.getApplied() > applied {

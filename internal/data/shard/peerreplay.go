@@ -17,7 +17,7 @@ import (
 	"github.com/palisade-docs/quire/internal/data/shard/versionmap"
 )
 
-// A replica below the feed floor reads its missed commits from the journals of its peers, and applies them like those of
+// A replica below the feed floor, or far behind the feed, reads its missed commits from the journals of its peers, and applies them like those of
 // the feed. It keeps its store and its journal meanwhile. See journal/journal-catch-up.md.
 //
 // Invariants:
@@ -34,6 +34,8 @@ const (
 	reseedCostFactor = 2
 	// maxSourceFailureCount failed reads exclude a peer from the next plan.
 	maxSourceFailureCount = 3
+	// A replay of a backlog continues until that has shrunk to Options.MaxFeedBacklog divided by finalBacklogDivisor.
+	finalBacklogDivisor = 8
 )
 
 var (
@@ -51,13 +53,36 @@ type peerReplayer struct {
 	// rejectedVersion is the applied version at the last errReseedIsSmaller, and rejectionTime its time.
 	rejectedVersion keyspace.Version
 	rejectionTime   time.Time
+	// backlogFailureTime is when replayBacklog last left a backlog to the feed.
+	backlogFailureTime time.Time
+}
+
+// replayBacklog returns once the feed should serve the next commits. A voter scans all commits for each replica that is behind, and a
+// peer's journal has only their common ranges. It returns only the error of a local write, and never causes a reseeding.
+func (p *peerReplayer) replayBacklog(ctx context.Context) error {
+	for limit := p.options.MaxFeedBacklog; ; limit = p.options.MaxFeedBacklog / finalBacklogDivisor {
+		state := p.env.View.GetState()
+		if state.Watermarks.Version <= p.progress.getApplied()+limit || state.Map.FindNode(p.env.NodeID).GetIsVoter() ||
+			len(p.ranges.Load().tracked) == 0 || time.Since(p.backlogFailureTime) < stallWarningDelay {
+			return nil
+		}
+		// A peer that lags as much, as all do in an overload, would be slower than the feed.
+		target := min(state.Watermarks.Version, p.env.View.Observed.GetPosition().Version)
+		err := p.replayJournals(ctx, target, target-min(target, limit/2))
+		_, isSourceError := errors.AsType[sourceError](err)
+		if isSourceError || errors.Is(err, errNoJournal) || errors.Is(err, errReseedIsSmaller) {
+			p.backlogFailureTime, p.rejectedVersion = time.Now(), 0
+		} else if err != nil {
+			return err
+		}
+	}
 }
 
 // catchUp replays commits from peers, or else lets the reconciler reseed the replica. Its result is like that of pollAndApply.
 func (p *peerReplayer) catchUp(ctx context.Context, truncation truncationError) error {
 	p.isStalled.Store(true)
 	feedVersion := errcode.From(truncation.error).OldestVersion
-	err := p.replayJournals(ctx, feedVersion)
+	err := p.replayJournals(ctx, feedVersion, 0)
 	if err == nil {
 		// Only a page of the feed ends the stall.
 		return errPollSuperseded
@@ -75,8 +100,8 @@ func (p *peerReplayer) catchUp(ctx context.Context, truncation truncationError) 
 	return err
 }
 
-// replayJournals applies the commits through feedVersion at most.
-func (p *peerReplayer) replayJournals(ctx context.Context, feedVersion keyspace.Version) error {
+// replayJournals applies the commits through feedVersion at most, from peers that have applied minSourceVersion.
+func (p *peerReplayer) replayJournals(ctx context.Context, feedVersion, minSourceVersion keyspace.Version) error {
 	state := p.env.View.GetState()
 	p.clusterMap = state.Map
 	block := changejournal.Block{Ranges: p.ranges.Load().tracked, After: p.progress.getApplied()}
@@ -91,7 +116,7 @@ func (p *peerReplayer) replayJournals(ctx context.Context, feedVersion keyspace.
 	case target <= block.After:
 		return sourceError{fmt.Errorf("the watermarks have version %d, and the feed has %d", state.Watermarks.Version, feedVersion)}
 	}
-	streams, err := p.planStreams(ctx, block)
+	streams, err := p.planStreams(ctx, block, max(minSourceVersion, block.After+1))
 	if err != nil {
 		return err
 	}
@@ -103,7 +128,7 @@ func (p *peerReplayer) replayJournals(ctx context.Context, feedVersion keyspace.
 
 // planStreams assigns the keys of block to peers that have all their commits after block.After. It returns errNoJournal
 // only if current peers hold the other keys, since a silent peer may have their journal.
-func (p *peerReplayer) planStreams(ctx context.Context, block changejournal.Block) (streams []*journalStream, err error) {
+func (p *peerReplayer) planStreams(ctx context.Context, block changejournal.Block, minSourceVersion keyspace.Version) (streams []*journalStream, err error) {
 	var retentionStream *journalStream
 	var copies keyspace.RangeSet
 	replayable := p.probeRanges(ctx, block.Ranges, true, func(answer *probe) keyspace.RangeSet {
@@ -111,7 +136,7 @@ func (p *peerReplayer) planStreams(ctx context.Context, block changejournal.Bloc
 			copies = copies.Union(answer.held)
 		}
 		starts, err := versionmap.Decode(answer.JournalStarts)
-		if err != nil || answer.AppliedVersion <= block.After || p.failureCounts[answer.peerID] >= maxSourceFailureCount {
+		if err != nil || answer.AppliedVersion < minSourceVersion || p.failureCounts[answer.peerID] >= maxSourceFailureCount {
 			return nil
 		}
 		if retentionStream == nil && answer.RetentionsStart <= block.After {

@@ -258,3 +258,34 @@ func TestReplayReadsALargeCommitOnlyWhenItIsTheNext(t *testing.T) {
 		c.checkCatchUp(false)
 	})
 }
+
+func TestReplicaFarBehindTheFeedPrefersItsPeers(t *testing.T) {
+	for name, testCase := range map[string]struct{ isObserved, hasPeer bool }{
+		"replay":                       {true, true},
+		"no observed position":         {false, true},
+		"no peer with the same ranges": {true, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runLatestCluster(t, 3, []shardSpec{newShard("", 1, 2), newShard("c", 3)}, func(t *testing.T, c *testCluster) {
+				c.options.MaxFeedBacklog, c.options.TransferPageBytes = 40, 1<<20
+				c.fillAndTruncate(20)
+				disk := c.cutPower(1)
+				version := c.commitRandomly(100)
+				c.waitUntilConverged()
+				c.updateWatermarks(func(watermarks *topologypb.Watermarks) { watermarks.Version = version })
+				c.RestartNode(1, disk)
+				if testCase.isObserved {
+					c.Environments[1].View.Observed.Observe(topology.CommitPosition{Version: version})
+				}
+				if !testCase.hasPeer {
+					c.cutPower(2)
+				}
+				c.openReplica(1)
+				c.checkCatchUp(false)
+				if replayedBytes := testutil.ToFloat64(c.replicas[1].metrics.replayedBytes); replayedBytes > 0 != (testCase.isObserved && testCase.hasPeer) {
+					t.Errorf("node 1 has replayed %v bytes from its peers", replayedBytes)
+				}
+			})
+		})
+	}
+}

@@ -52,6 +52,8 @@ type Options struct {
 	JournalMaxBytes int64
 	// TransferPageBytes is the size of the pages that the replica exports. The default is 1 MiB.
 	TransferPageBytes int
+	// MaxFeedBacklog is the number of missed commits above which the replica reads them from its peers. The default is 250,000.
+	MaxFeedBacklog uint64
 	// MinDeferredBytes is the size of unwritten old versions from which a checkpoint is deferred. The
 	// default is 32 MiB.
 	MinDeferredBytes int64
@@ -199,7 +201,7 @@ func newReplica(env environment.Environment, directory string, options Options) 
 	if options.OpenStore == nil {
 		options.OpenStore = openPageStore
 	}
-	options.TransferPageBytes = cmp.Or(options.TransferPageBytes, 1<<20)
+	options.TransferPageBytes, options.MaxFeedBacklog = cmp.Or(options.TransferPageBytes, 1<<20), cmp.Or(options.MaxFeedBacklog, 250_000)
 	options.JournalMaxBytes = cmp.Or(options.JournalMaxBytes, changejournal.DefaultMaxBytes)
 	options.MinDeferredBytes = cmp.Or(options.MinDeferredBytes, 32<<20)
 	r := &Replica{
