@@ -82,7 +82,8 @@ wait_until() {
 }
 
 # Prints the start time of process $1, which distinguishes it from a later one with its id. A zombie has none.
-get_process_start_time() { awk '$3 != "Z" { print $22 }' "/proc/$1/stat" 2>/dev/null || true; }
+# A process whose first thread is a zombie still has its port until the others have ended.
+get_process_start_time() { awk '$3 != "Z" || $20 > 1 { print $22 }' "/proc/$1/stat" 2>/dev/null || true; }
 
 is_running() {
   local pid start_time

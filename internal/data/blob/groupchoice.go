@@ -16,7 +16,7 @@ import (
 const (
 	// A write is hedged once it is late by writeAllowance plus the time that its bytes take at hedgeBytesPerSecond.
 	// A hedge stores further copies, and a bundle group's spare member covers shorter delays.
-	writeAllowance      = 30 * time.Millisecond
+	writeAllowance      = 20 * time.Millisecond
 	hedgeBytesPerSecond = 100 << 20
 	// overBudgetStragglerDivisor leaves each member one full chunk.
 	overBudgetStragglerDivisor = 16
