@@ -49,6 +49,8 @@ Figures and names of tests here are history, taken at the commit that added them
 - [Instruments for runs that cannot be repeated: shared folders, the floor and outages](cluster-instruments.md)
 - [Why runs began with up to 30 s of high latency](slow-start.md)
 - [Capacity of 0.5.0 on separate machines](release-clusters.md)
+- 300 nodes [in release 0.6.0](full-size-0.6.0.md), and [through outages and overloads](full-size-outages.md)
+- [A slow mark beside a lost zone](bugs/bug-slow-mark-beside-a-lost-zone.md)
 - [Why congestion became collapse](congestion-collapse.md)
 - [Homes move off congested nodes](home-penalties.md)
 - Figures of release 0.2.0 on [one machine](figures-0.2.0.md) and on [300](fleet-figures-0.2.0.md)
@@ -64,7 +66,8 @@ Figures and names of tests here are history, taken at the commit that added them
 - [One queue of range leases at the leader](range-leases.md)
 - [Hot folders: a turn before the first snapshot](hot-folders.md)
 - [Overload and hot folders](overload.md)
-- [One admission mechanism](admission.md)
+- [One admission mechanism](admission.md), and [admission by measured delay](admission-by-delay.md)
+- [One hedging policy](one-hedger.md)
 - [Busy neighbors](neighbors.md)
 - [What a small commit waits for beside bulk work](bulk-yielding.md)
 - [Manifests inline or by reference](inline-limits.md)

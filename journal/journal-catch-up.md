@@ -15,6 +15,10 @@ from each chosen peer, merges the streams by version, and applies the result lik
 - **The placement is unchanged.** It already counts a replica below the floor as not serving, and does not replace one that is up.
 - **Reads.** A replica below the floor used to hold each read for 2 s. A write quorum is ahead of it by definition, so it now refuses at once.
 
+**Above the feed floor.** [On 300 nodes](full-size-outages.md) the voters had kept a whole zone's 3 million missed commits, so its 92 replicas read the feed. Each fetch scans all commits, and the voters give that a quarter of their processors.
+A replica read 35,000 commits a second, and gained only 10,000. One that is not a voter now prefers its peers from a backlog of 250,000 commits. That replay ends at a position that a heartbeat has brought,
+reads only peers that are nearly current, and falls back to the feed instead of reseeding.
+
 | Option | Verdict |
 |---|---|
 | Keep more commits in the voters | Rejected. Voters and bundle holders would store and send the whole stream for each returning node |

@@ -44,3 +44,23 @@ func TestBundlesStayOnTheirGroupWhileItHasAQuorum(t *testing.T) {
 		}
 	})
 }
+
+func TestWriteTakesSlowMembersWhenTheOtherGroupsHaveDeadOnes(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 5, newFiveNodeGroups()...)
+		f.stopNode(4)
+		f.stopNode(5)
+		lane := &f.clients[1].bundleLane
+		for range 20 {
+			lane.mutex.Lock()
+			for id := range topology.NodeID(3) {
+				lane.getMember(id + 1).slowUntil = time.Now().Add(failurePenalty)
+			}
+			lane.mutex.Unlock()
+			startTime := time.Now()
+			if f.putSmallBatch(1, 1); time.Since(startTime) > 0 {
+				t.Fatalf("the write took %v of simulated time, expected no wait", time.Since(startTime))
+			}
+		}
+	})
+}

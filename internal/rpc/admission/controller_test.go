@@ -2,6 +2,7 @@ package admission
 
 import (
 	"context"
+	"math/bits"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -123,12 +124,32 @@ func TestControllerAdmitsAllDespiteLatencyThatNoLoadCauses(t *testing.T) {
 	const rate, startSecond, secondCount = modelCapacity * 7 / 10, 2, 20
 	random := rand.New(rand.NewPCG(1, 0))
 	var pauseEnd, nextPause time.Duration
+	// Bit i of an element is set if voter i runs in that millisecond.
+	runningMasks := make([]uint, (secondCount+15)*1000)
+	for voter := range 5 {
+		for start, bit := 0, uint(0); start < len(runningMasks); bit ^= 1 << voter {
+			for end := min(start+1+random.IntN(100), len(runningMasks)); start < end; start++ {
+				runningMasks[start] |= bit
+			}
+		}
+	}
 	for name, getDelay := range map[string]func(time.Duration) time.Duration{
-		"constant": func(time.Duration) time.Duration { return 200 * time.Millisecond },
+		"constant":       func(time.Duration) time.Duration { return 200 * time.Millisecond },
+		"small constant": func(time.Duration) time.Duration { return 60 * time.Millisecond },
 		"a third stalls": func(time.Duration) time.Duration {
 			return time.Duration(random.IntN(3)/2) * 3 * time.Second
 		},
-		"pauses": func(elapsed time.Duration) time.Duration {
+		// A commit needs 25 ms in which the leader and two of four followers run, and each is paused half of the time.
+		"pauses of all voters": func(elapsed time.Duration) time.Duration {
+			end := int(elapsed / time.Millisecond)
+			for neededMs := 25; neededMs > 0; end++ {
+				if runningCount := bits.OnesCount(runningMasks[end]); runningMasks[end]&1 != 0 && runningCount >= 3 {
+					neededMs--
+				}
+			}
+			return time.Duration(end)*time.Millisecond - elapsed
+		},
+		"long pauses": func(elapsed time.Duration) time.Duration {
 			for elapsed >= nextPause {
 				pauseEnd = nextPause + time.Duration(random.IntN(400))*time.Millisecond
 				nextPause = pauseEnd + time.Duration(random.IntN(100))*time.Millisecond
@@ -149,9 +170,11 @@ func TestControllerAdmitsAllDespiteLatencyThatNoLoadCauses(t *testing.T) {
 				if count := server.countSuccesses(0, secondCount); count < rate*secondCount {
 					t.Errorf("%d of %d requests succeeded, expected all", count, rate*secondCount)
 				}
-				last := slices.Sorted(slices.Values(server.latencies[secondCount-1]))
-				if median := last[len(last)/2]; median > 500*time.Millisecond {
-					t.Errorf("the median of the last second is %v, expected no backlog", median)
+				for second := startSecond + 5; second < secondCount; second++ {
+					sorted := slices.Sorted(slices.Values(server.latencies[second]))
+					if median := sorted[len(sorted)/2]; median > 500*time.Millisecond {
+						t.Errorf("the median of second %d is %v, expected no backlog", second, median)
+					}
 				}
 			})
 		})

@@ -15,14 +15,20 @@ const (
 	minRoundSampleCount = 8
 	maxRoundSampleCount = 4096
 	minRoundDuration    = 50 * time.Millisecond
+	// A queue is standing once all rounds of standingDuration have been slow. Pauses of nodes let a fast one through.
+	standingDuration = 500 * time.Millisecond
 	// Each round moves the base latency by 1/baseSmoothingDivisor of its distance from the measured one.
-	baseSmoothingDivisor = 32
+	baseSmoothingDivisor = 16
 	// So little work in progress causes no queue, so its latency is the base latency.
 	minLimit = 32
 	// The limit stays within maxLimitFactor times its initial value.
 	maxLimitFactor = 8
 	// limitIncrement makes limits that share a bottleneck converge on equal values.
-	limitIncrement = 2
+	limitIncrement     = 2
+	accelerationFactor = 1.1
+	maxStepCount       = 8
+	// The targets of limits that share a bottleneck have at least this ratio.
+	peerTargetRatio = 0.6
 	// lostLatency is the sample of work that was refused, or that its caller gave up.
 	lostLatency = time.Duration(math.MaxInt64)
 )
@@ -36,7 +42,10 @@ type limit struct {
 	initial, value float64
 	// baseLatency is that of the fastest fifth without queueing, and medianLatency that of the last round that had one.
 	baseLatency, medianLatency time.Duration
-	slowRoundCount             int
+	// These are the ends of the last round within the target, and of the last that lost most of its work.
+	fastRoundTime, lostRoundTime time.Time
+	// stepCount counts the consecutive increases of value, or if negative its reductions.
+	stepCount int
 
 	// A round takes the samples of work that began after its start, which the current value has admitted.
 	roundStartTime, roundEndTime time.Time
@@ -67,31 +76,52 @@ func (l *limit) addSample(startTime, now time.Time, isLost bool, heldCount int64
 		// The reduction must take effect at once, since nothing is served meanwhile.
 		l.value = min(l.value, float64(heldCount))
 	}
-	l.finishRound(l.latencies[len(l.latencies)/fastSampleDivisor], l.latencies[len(l.latencies)/2])
+	l.finishRound(now, l.latencies[len(l.latencies)/fastSampleDivisor], l.latencies[len(l.latencies)/2])
 	l.roundStartTime, l.latencies, l.isBinding = now, l.latencies[:0], false
 	return true
 }
 
-func (l *limit) finishRound(latency, median time.Duration) {
-	var ratio float64
-	if median != lostLatency {
-		l.medianLatency, ratio = median, float64(l.getTargetLatency())/float64(cmp.Or(latency, 1))
-		if ratio < 1 && l.value == minLimit {
-			l.baseLatency, ratio = latency, 2
-		} else if !l.isBinding || latency < l.baseLatency {
-			l.baseLatency += (min(latency, l.getTargetLatency()) - l.baseLatency) / baseSmoothingDivisor
-		}
-	}
-	if ratio < 1 {
-		// A queue shrinks at the first reduction. The next ones accelerate, to shorten the search for a new base.
-		l.value = max(minLimit, l.value*max(0.5, ratio*math.Pow(0.9, float64(l.slowRoundCount))))
-		l.slowRoundCount++
+func (l *limit) finishRound(now time.Time, latency, median time.Duration) {
+	if median == lostLatency {
+		l.lostRoundTime = now
+		l.reduceValue(0)
 		return
 	}
+	l.medianLatency = median
+	ratio := float64(l.getTargetLatency()) / float64(cmp.Or(latency, 1))
+	if !l.isBinding {
+		l.baseLatency += (min(latency, l.getTargetLatency()) - l.baseLatency) / baseSmoothingDivisor
+	}
+	switch {
+	case ratio >= 1:
+		l.fastRoundTime = now
+		l.raiseValue(ratio)
+	case now.Sub(l.fastRoundTime) < standingDuration:
+		l.stepCount = 0
+	case l.value > minLimit || now.Sub(l.lostRoundTime) < 2*standingDuration:
+		// After a loss, the queue may still hold work that its callers have given up.
+		l.reduceValue(ratio)
+	case ratio > peerTargetRatio:
+		// Another limit may be holding the latency at its own target. A new base would begin a race of targets.
+		l.baseLatency, l.fastRoundTime = (latency+latency/32-queueingAllowance)*2/3, now
+	default:
+		l.baseLatency, l.value, l.fastRoundTime = latency, l.initial, now
+	}
+}
+
+// A queue responds to the first change of the value. Further ones in the same direction accelerate, since the latency does not depend on it.
+func (l *limit) reduceValue(ratio float64) {
+	l.stepCount = min(l.stepCount, 0)
+	l.value = max(minLimit, l.value*max(0.5, ratio*math.Pow(accelerationFactor, float64(l.stepCount))))
+	l.stepCount--
+}
+
+func (l *limit) raiseValue(ratio float64) {
 	maxValue := max(l.initial, l.value)
-	if l.isBinding {
+	if l.stepCount = max(l.stepCount, 0); l.isBinding {
 		maxValue = maxLimitFactor * l.initial
 	}
 	// The square root damps the growth, since the latency is flat until a queue forms.
-	l.value, l.slowRoundCount = min(maxValue, l.value*min(2, math.Sqrt(ratio))+limitIncrement), 0
+	l.value = min(maxValue, l.value*min(2, math.Sqrt(ratio*math.Pow(accelerationFactor, float64(l.stepCount))))+limitIncrement)
+	l.stepCount = min(l.stepCount+1, maxStepCount)
 }
