@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
@@ -13,9 +14,20 @@ const (
 	initialCommitLimit = 2560
 	// maxEntranceDelay leaves an admitted commit a part of prepareTimeout.
 	maxEntranceDelay = prepareTimeout - 500*time.Millisecond
+	// maxExternalWait is the longest wait of RecordExternalWait that leaves the duration of a write a measure of the load.
+	maxExternalWait = 10 * time.Millisecond
 )
 
+// entranceKey has an *atomic.Bool, which is set once the admitted write has exceeded maxExternalWait.
 type entranceKey struct{}
+
+// RecordExternalWait takes a wait since startTime for the body of an admitted write, or for other writers of its key.
+// One tenant can cause those at will, so they must not lower the limit, which all tenants share.
+func RecordExternalWait(ctx context.Context, startTime time.Time) {
+	if hasWaited, isSet := ctx.Value(entranceKey{}).(*atomic.Bool); isSet && time.Since(startTime) > maxExternalWait {
+		hasWaited.Store(true)
+	}
+}
 
 func hasEntered(ctx context.Context) bool { return ctx.Value(entranceKey{}) != nil }
 
@@ -31,9 +43,9 @@ func (g *Gateway) waitAtEntrance(ctx context.Context, flow admission.Flow) (admi
 // they do not wait for admission again. After a success the caller calls endWrite.
 func (g *Gateway) AdmitWrite(ctx context.Context, key string) (_ context.Context, endWrite func(), err error) {
 	ticket, err := g.waitAtEntrance(ctx, admission.NewFlow(getPrincipalName(ctx), key))
-	startTime := time.Now()
-	return context.WithValue(ctx, entranceKey{}, true), func() {
-		if ctx.Err() != nil {
+	startTime, hasWaited := time.Now(), new(atomic.Bool)
+	return context.WithValue(ctx, entranceKey{}, hasWaited), func() {
+		if ctx.Err() != nil && !hasWaited.Load() {
 			g.transactions.RecordTimeout(startTime)
 		}
 		g.transactions.ReleaseAfterCall(ctx, ticket)

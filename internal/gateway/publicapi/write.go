@@ -16,6 +16,7 @@ import (
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/lifetime"
+	"github.com/palisade-docs/quire/internal/gateway"
 	"github.com/palisade-docs/quire/internal/rpc/admission"
 	"github.com/palisade-docs/quire/internal/rpc/api"
 	"github.com/palisade-docs/quire/internal/rpc/latewrite"
@@ -159,8 +160,9 @@ func parseMetadata(header http.Header) (map[string]string, error) {
 
 // receiveBody sets the body or the upload handle of put, and returns the SHA-256 of the body.
 func (o *objectServer) receiveBody(ctx context.Context, body *requestBody, put *quirev1.Put, renewals *lifetime.Group) ([]byte, error) {
+	startTime := time.Now()
 	part, err := body.readPart(ctx)
-	if err != nil {
+	if gateway.RecordExternalWait(ctx, startTime); err != nil {
 		return nil, err
 	}
 	if data := part.data; body.isEnd && len(data) <= maxEmbeddedBodyBytes {
@@ -234,8 +236,9 @@ func (o *objectServer) commitWrite(ctx context.Context, header http.Header, writ
 	if write.isRPC {
 		lockTimeout = rpcWaitTimeout
 	}
+	lockTime := time.Now()
 	unlock, err := o.writeLocks.LockKey(ctx, write.key, write.guard, lockTimeout)
-	if err != nil {
+	if gateway.RecordExternalWait(ctx, lockTime); err != nil {
 		return nil, err
 	}
 	defer func() { unlock(decision.GetOutcome().GetVersion(), err) }()
