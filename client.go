@@ -40,6 +40,8 @@ type Config struct {
 	PinDelay time.Duration
 	// DisableDiscovery restricts the client to Endpoints.
 	DisableDiscovery bool
+	// DirectReads has no effect.
+	DirectReads bool
 	// Lineage is a result of GetLineage, or empty. The new Client then refuses the nodes that the earlier one would.
 	Lineage string
 	// Dial opens connections. The default uses TCP.
@@ -62,6 +64,7 @@ type Client struct {
 	snapshots          *freshness.Resolver
 	versions           versionTracker
 	transactions       *admission.Controller
+	activity           transactionActivity
 	renewalSlots       chan struct{}
 	unresolved         unresolvedCommits
 	// recoveryGateway is the last gateway whose recovery plan had no obstacle, or nil.
@@ -113,6 +116,7 @@ func newClient(config Config) (*Client, error) {
 		transactions: admission.NewController("transactions of this client", initialTransactionLimit, 0),
 		renewalSlots: make(chan struct{}, renewalSlotCount),
 	}
+	client.transactions.RecoverWithoutSamples(client.activity.isUnloaded)
 	client.source, client.snapshots = client, freshness.NewResolver(client.tasks, client.resolveVersions)
 	client.router = routing.NewRouter(client.pool, client.tasks, config.Endpoints, client.timeout)
 	client.router.SetLineage(config.Lineage)

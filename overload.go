@@ -3,6 +3,7 @@ package quire
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
@@ -19,6 +20,30 @@ const (
 	// overloadBackoff is long, because each retry adds to the overload.
 	overloadBackoff = time.Second
 )
+
+// transactionActivity tells a cluster that has stopped committing from transactions that do not need it to commit.
+type transactionActivity struct {
+	// activeCount has the admitted transactions, except while their functions run outside a read.
+	activeCount atomic.Int64
+	// readOnlyCount has those that have succeeded without a commit since the last call of isUnloaded.
+	readOnlyCount atomic.Int64
+}
+
+// isUnloaded reports whether at least capacity transactions have succeeded without a commit, or under a quarter as many wait for the cluster.
+func (a *transactionActivity) isUnloaded(capacity int64) bool {
+	return a.readOnlyCount.Swap(0) >= capacity || a.activeCount.Load() < capacity/4
+}
+
+// addActiveCount returns the function that undoes it.
+func (a *transactionActivity) addActiveCount(delta int64) (undo func()) {
+	a.activeCount.Add(delta)
+	return func() { a.activeCount.Add(-delta) }
+}
+
+func (t *transaction) callFunction(tx *Tx) error {
+	defer t.client.activity.addActiveCount(-1)()
+	return t.function(tx)
+}
 
 // waitForAdmission keeps the excess of an overload in the client, where it has no snapshot or turn, and costs the cluster nothing.
 func (t *transaction) waitForAdmission(ctx context.Context) (err error) {
@@ -37,7 +62,10 @@ func (t *transaction) waitForAdmission(ctx context.Context) (err error) {
 }
 
 // endAdmission takes the result of the transaction.
-func (t *transaction) endAdmission(ctx context.Context, err error) {
+func (t *transaction) endAdmission(ctx context.Context, result *Result, err error) {
+	if err == nil && result.ID == "" {
+		t.client.activity.readOnlyCount.Add(1)
+	}
 	if t.client.transactions.ReleaseAfterCall(ctx, t.ticket); t.hasPaidRetry && err == nil {
 		t.client.router.Budget.RefundAttempt()
 	}

@@ -48,6 +48,8 @@ type session struct {
 	overlay *overlay
 	// trace is that of Transact, whose function passes its own context to each read. It may be nil.
 	trace *tracing.Trace
+	// isAdmitted is set for an attempt of Transact.
+	isAdmitted bool
 }
 
 // sendRead sends request at the session's version. It records no dependency.

@@ -57,7 +57,8 @@ func (c *Client) runTransaction(ctx context.Context, run *transaction, options [
 	if trace.AddSpanSinceLast("client.slot"); err != nil {
 		return Result{}, err
 	}
-	defer func() { run.endAdmission(ctx, err) }()
+	defer c.activity.addActiveCount(1)()
+	defer func() { run.endAdmission(ctx, &result, err) }()
 	defer func() { run.bodies.releaseUploads() }()
 	defer func() { err = run.explainExpiredLease(ctx, err) }()
 	if settings.limitsRetries {
@@ -173,7 +174,7 @@ func (t *transaction) runAttempt(ctx context.Context) (result Result, isRetryabl
 	t.attemptCount++
 	tx := t.client.Begin()
 	tx.canRetry, tx.bodies, tx.uploadsAllBodies = true, t.bodies, t.uploadsAllBodies
-	tx.heldLease, tx.session.trace = t.lease.GetLease(), tracing.GetTrace(ctx)
+	tx.heldLease, tx.session.trace, tx.session.isAdmitted = t.lease.GetLease(), tracing.GetTrace(ctx), true
 	tx.session.turn = sessionTurn{holdMs: t.computeHoldMs(), ticket: t.turnTicket, isRetry: t.conflict != nil && t.conflict.folder != ""}
 	defer t.client.startLeaseRenewals(ctx, t.gateway, t.turnTicket, t.lease, max(renewalFactor*t.attemptDuration, rangelease.DefaultTerm))()
 	startTime := time.Now()
@@ -182,7 +183,7 @@ func (t *transaction) runAttempt(ctx context.Context) (result Result, isRetryabl
 		tx.id = t.ids.getID()
 	}
 	functionSpan := tracing.StartSpan(ctx, "client.function")
-	functionErr := t.function(tx)
+	functionErr := t.callFunction(tx)
 	functionSpan.End()
 	if err := t.uploadedKeys.checkAttempt(tx.writes); functionErr == nil {
 		functionErr = err

@@ -47,6 +47,9 @@ type sessionTurn struct {
 
 // sendReadInTurn sends request. If it takes a turn, it goes to the folder's home.
 func (s *session) sendReadInTurn(ctx context.Context, options *routing.Options, request *quirev1.ReadRequest) (*quirev1.ReadResponse, error) {
+	if s.isAdmitted {
+		defer s.client.activity.addActiveCount(1)()
+	}
 	if s.turn.holdMs == 0 || s.version != 0 || len(request.Lists) == 0 || !isWholeListing(request.Lists[0]) {
 		return sendRequest(ctx, s.client, options, api.Read.Call, request)
 	}

@@ -216,6 +216,8 @@ A prefix gives the class: CI for an unreliable check, L for a loss, W for a wron
 
 - [A node that lost large packets was ready and healthy](bugs/bug-D1-mtu-mismatch.md)
 - [Resumed watches stopped all commits](bugs/bug-resumed-watches-stall-commits.md)
+- [After a slow period, transactions without commits ran at 50 a second](bugs/bug-limit-never-recovers-without-commits.md)
+- [One tenant's abandoned HTTP writes lowered the limit of all](bugs/bug-abandoned-uploads-lower-the-limit.md)
 - [An interrupted fallocate counted as a failure](bugs/bug-interrupted-fallocate.md)
 - [One damaged old value kept a replica from supplying any range](bugs/bug-staged-import-reads-unrelated-damage.md)
 - CI1: [A turn was granted at an expired version](bugs/bug-CI1-turn-at-expired-version.md)

@@ -17,8 +17,9 @@ const (
 // usual speed.
 type Controller struct {
 	Queue
-	// limit is guarded by the mutex of Queue.
-	limit limit
+	// The mutex of Queue guards these. hasSample covers the current period.
+	limit     limit
+	hasSample bool
 }
 
 // NewController returns a Controller that admits initialCount requests before it has a measurement. maxDelay is Queue.MaxDelay.
@@ -26,6 +27,20 @@ func NewController(name string, initialCount int64, maxDelay time.Duration) *Con
 	return &Controller{
 		Queue: Queue{Name: name, Capacity: initialCount, MaxDelay: maxDelay, HasExpiry: true, MinExpiry: minControllerExpiry, isAdaptive: true},
 		limit: limit{initial: float64(initialCount), value: float64(initialCount)},
+	}
+}
+
+// RecoverWithoutSamples must precede the first use. Only samples raise the limit, and some work never gives one. So a period with
+// waiters and no sample undoes the reductions, and shortens the expiry, if isUnloaded reports that
+// the admitted work does not wait for the next stage. isUnloaded runs under the mutex, once in each period.
+func (c *Controller) RecoverWithoutSamples(isUnloaded func(capacity int64) bool) {
+	c.finishPeriod = func() {
+		c.MinExpiry = c.getMeasuredExpiry()
+		if isUnloaded(c.Capacity) && !c.hasSample && c.waiterCount > 0 {
+			c.limit.value, c.limit.medianLatency = max(c.limit.value, c.limit.initial), 0
+			c.Capacity, c.MinExpiry = int64(c.limit.value), expiryPeriod
+		}
+		c.hasSample = false
 	}
 }
 
@@ -57,14 +72,20 @@ func (c *Controller) addSample(startTime time.Time, isLost bool) {
 	now := time.Now()
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	c.hasSample = true
 	if c.limit.addSample(startTime, now, isLost, c.heldCost, c.waiterCount > 0) {
 		c.applyLimit()
 	}
 }
 
+// getMeasuredExpiry requires the mutex.
+func (c *Controller) getMeasuredExpiry() time.Duration {
+	return min(max(2*c.limit.medianLatency, minControllerExpiry), maxControllerExpiry)
+}
+
 // applyLimit requires the mutex.
 func (c *Controller) applyLimit() {
-	c.Capacity, c.MinExpiry = int64(c.limit.value), min(max(2*c.limit.medianLatency, minControllerExpiry), maxControllerExpiry)
+	c.Capacity, c.MinExpiry = int64(c.limit.value), c.getMeasuredExpiry()
 	c.dispatchWaiters()
 }
 

@@ -29,6 +29,8 @@ type Queue struct {
 	MinExpiry time.Duration
 	// isAdaptive marks the Queue of a Controller, which changes Capacity and MinExpiry under mutex. All its costs are 1.
 	isAdaptive bool
+	// finishPeriod, if set, runs under mutex before the tickets of a period expire.
+	finishPeriod func()
 
 	mutex    sync.Mutex
 	heldCost int64
@@ -150,6 +152,9 @@ func (q *Queue) lockAndExpire() {
 	q.mutex.Lock()
 	if now.Sub(q.periodStart) < q.getExpiryPeriod() {
 		return
+	}
+	if q.finishPeriod != nil {
+		q.finishPeriod()
 	}
 	q.period, q.periodStart = q.period+1, now
 	for _, owner := range q.flows.accounts {
