@@ -3,6 +3,7 @@ package shard
 import (
 	"context"
 	"fmt"
+	"runtime"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -55,6 +56,27 @@ func TestOnlyReadersOfOldChangesWaitForTheBudget(t *testing.T) {
 		defer cancel()
 		if _, err := readChanges(ctx, firstVersion); !errcode.Has(err, errcode.Unavailable) {
 			t.Errorf("a reader whose context ended returned error %v, expected Unavailable", err)
+		}
+	})
+}
+
+func TestReadsOfOldChangesUseTheirShareOfTheProcessors(t *testing.T) {
+	runCluster(t, 1, []shardSpec{newShard("", 1)}, func(t *testing.T, c *testCluster) {
+		const readCount, readDuration, expectedShare = 100, 10 * time.Millisecond, 0.1
+		c.budget.JournalReads = throttle.NewLimiter(expectedShare * float64(throttle.ConvertProcessorTime(time.Second)))
+		c.startNode(1, c.stopNode(1))
+		exhaustShare(c.budget.JournalReads, time.Nanosecond)
+		startTime := time.Now()
+		for range readCount {
+			endRead, err := c.replicas[1].beginPacedRead(t.Context(), allKeys)
+			if err != nil {
+				t.Fatal(err)
+			}
+			time.Sleep(readDuration)
+			endRead()
+		}
+		if share := float64(readCount*readDuration) / float64(time.Since(startTime)); share < 0.99*expectedShare || share > 1.01*expectedShare {
+			t.Errorf("the reads took %.3f of one of %d processors, expected %.3f", share, runtime.GOMAXPROCS(0), expectedShare)
 		}
 	})
 }

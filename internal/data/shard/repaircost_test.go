@@ -41,29 +41,38 @@ func TestKnownIssueRepairCopiesOldVersionsBeforeItHoldsARange(t *testing.T) {
 }
 
 func TestRepairUnderWritesAboveTheBackgroundRateEndsSoonerThanTheyLasted(t *testing.T) {
-	runCluster(t, 2, []shardSpec{newShard("", 1)}, func(t *testing.T, c *testCluster) {
-		const writeCount, writeInterval = 400, 100 * time.Millisecond
-		for _, id := range []uint64{1, 2} {
-			c.background = throttle.NewLimiter(32 << 10)
-			c.startNode(id, c.cutPower(id))
-		}
-		value := strings.Repeat("d", int(2*reseedRateFactor*c.background.GetRate()*writeInterval.Seconds()))
-		writeValue := func() {
-			c.put("manifest", value)
-			time.Sleep(writeInterval)
-		}
-		for range writeCount {
-			writeValue()
-		}
-		c.waitUntilConverged()
-		c.truncateFeed(c.log.getVersion())
-		c.replicas[1].takeRepairCredit(maxRepairCreditBytes)
-		c.setShards(newShard("", 1, 2))
-		for range writeCount / 2 {
-			writeValue()
-		}
-		if held, _ := c.getReport(2); !held.Covers(keyspace.FullRange) {
-			t.Errorf("the repair of %d writes has not ended after %d more", writeCount, writeCount/2)
-		}
+	t.Run("key order", func(t *testing.T) { runCluster(t, 2, []shardSpec{newShard("", 1)}, checkRepairUnderWrites) })
+	t.Run("stages", func(t *testing.T) {
+		runLatestCluster(t, 2, []shardSpec{newShard("", 1)}, func(t *testing.T, c *testCluster) {
+			// Each page is charged for a read of its whole segment, so pages need their default size.
+			c.options.TransferPageBytes = 0
+			checkRepairUnderWrites(t, c)
+		})
 	})
+}
+
+func checkRepairUnderWrites(t *testing.T, c *testCluster) {
+	const writeCount, writeInterval = 400, 100 * time.Millisecond
+	for _, id := range []uint64{1, 2} {
+		c.background = throttle.NewLimiter(32 << 10)
+		c.startNode(id, c.cutPower(id))
+	}
+	value := strings.Repeat("d", int(2*reseedRateFactor*c.background.GetRate()*writeInterval.Seconds()))
+	writeValue := func() {
+		c.put("manifest", value)
+		time.Sleep(writeInterval)
+	}
+	for range writeCount {
+		writeValue()
+	}
+	c.waitUntilConverged()
+	c.truncateFeed(c.log.getVersion())
+	c.replicas[1].takeRepairCredit(maxRepairCreditBytes)
+	c.setShards(newShard("", 1, 2))
+	for range writeCount / 2 {
+		writeValue()
+	}
+	if held, _ := c.getReport(2); !held.Covers(keyspace.FullRange) {
+		t.Errorf("the repair of %d writes has not ended after %d more", writeCount, writeCount/2)
+	}
 }

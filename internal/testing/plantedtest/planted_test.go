@@ -134,6 +134,11 @@ var defects = []defect{
 		"data/shard", "TestReplicasWithDamagedHistoriesRepairEachOther", `timeout while waiting until both replicas serve`,
 	},
 	{
+		"skip_a_segment_that_moves_during_a_transfer",
+		"data/shard/store/pagestore/historytransfer.go", "s.history.findSegment(source.number) == nil) {\n", "s.history.findSegment(source.number) == nil) {\nnext.Position = start + 1<<segmentOffsetBits\n",
+		"data/shard/store/pagestore", "TestExportOfOldValuesSurvivesTheReclamationOfItsSegment", `differ from the`,
+	},
+	{
 		"omit_the_open_segment_from_a_transfer",
 		"data/shard/store/pagestore/historytransfer.go", "s.history.sealSegment()", "",
 		"data/shard/store/pagestore", "TestRangesImportedInStagesMatchPebbleStore", `differ|Get at version`,

@@ -41,6 +41,12 @@ type segment struct {
 	shortcutTable shortcutTable
 }
 
+func (s *segment) getStored() storedSegment {
+	s.mutex.RLock()
+	defer s.mutex.RUnlock()
+	return s.stored
+}
+
 // history is the log of old values.
 type history struct {
 	// segments are in ascending order. Elements are never overwritten, and changes need mutex.

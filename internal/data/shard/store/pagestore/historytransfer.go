@@ -41,30 +41,31 @@ type historyExporter struct {
 	chain          chainReader
 }
 
-// exportSegment adds the values of the next segment that still exists, until the page is full.
+// exportSegment adds the values of the next segment that still exists, until the page is full. Like a read, it does not
+// take ioLock, which a write holds for as long as the disk is stalled or full.
 func (e *historyExporter) exportSegment(s *Store) error {
-	// The lock keeps the segment and the sources of its values.
-	s.ioLock.acquire()
-	defer s.ioLock.release()
 	next, floors := &e.page.Next, s.GetFloors()
 	segments := s.history.listSegments(next.Position>>segmentOffsetBits-1, next.End>>segmentOffsetBits-1)
 	if e.page.IsDone = len(segments) == 0; e.page.IsDone {
 		return nil
 	}
 	source := segments[0]
-	start := source.number << segmentOffsetBits
+	start, stored := source.number<<segmentOffsetBits, source.getStored()
 	records, err := s.readSegment(source)
-	if err != nil {
-		return err
-	}
 	offset := int(max(next.Position, start) - start)
-	for ; offset < len(records) && e.remainingBytes > 0; offset += len(getRecord(records[offset:])) {
+	for ; err == nil && offset < len(records) && e.remainingBytes > 0; offset += len(getRecord(records[offset:])) {
 		isNeeded := func(value oldValue) bool {
 			return value.start < value.end && value.end <= e.through && e.ranges.Contains(value.key) && value.end > floors.Get(value.key)
 		}
-		if err := e.exportRecord(s, records[offset:], isNeeded); err != nil {
-			return err
+		if err = e.exportRecord(s, records[offset:], isNeeded); err != nil {
+			break
 		}
+	}
+	// The segment or a source of its values may have moved or expired. The cursor stays, so the next call repeats it.
+	if err != nil && (source.getStored() != stored || s.history.findSegment(source.number) == nil) {
+		return nil
+	} else if err != nil {
+		return err
 	}
 	e.page.ScannedBytes += len(records)
 	if next.Position = start + uint64(offset); offset >= len(records) {

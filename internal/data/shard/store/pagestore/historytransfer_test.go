@@ -1,14 +1,21 @@
 package pagestore
 
 import (
+	"reflect"
 	"slices"
 	"strconv"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/data/shard/store"
+	"github.com/palisade-docs/quire/internal/data/shard/versionmap"
 )
 
 // copyRangeInStages is copyRange with the current values first.
@@ -60,4 +67,88 @@ func (d *differential) reimportRangeInStages() {
 
 func TestRangesImportedInStagesMatchPebbleStore(t *testing.T) {
 	compareWithPebbleStore(t, func(d *differential) []func() { return []func(){d.reimportRangeInStages, d.reimportRangeInStages} })
+}
+
+// transferSource is a store with stored old values above oldVersion.
+type transferSource struct {
+	store.Store
+	workload   *folderWorkload
+	oldVersion keyspace.Version
+	// hook is nil, or runs once before the next file operation of the kind for which the source was opened.
+	hook atomic.Pointer[func()]
+}
+
+func openTransferSource(t *testing.T, kind errorfs.OpKind) *transferSource {
+	source := &transferSource{}
+	source.Store = openStore(t, smallOptions.Open, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == kind {
+			if hook := source.hook.Swap(nil); hook != nil {
+				(*hook)()
+			}
+		}
+		return nil
+	})), "store")
+	source.workload = newFolderWorkload(t, 2000, source.Apply)
+	source.oldVersion = source.workload.version
+	requireNoError(t, source.Apply(source.workload.drawMoves(500)))
+	settleStore(t, source.Store)
+	return source
+}
+
+// checkCopy copies keyRange to a new store, and compares both at oldVersion. It calls beforeHistory after the only page of current values.
+func (s *transferSource) checkCopy(t *testing.T, keyRange keyspace.Range, beforeHistory func()) {
+	expected, through := scanRange(t, s.Store, s.oldVersion, keyRange), s.workload.version
+	target := openStore(t, smallOptions.Open, vfs.NewMem(), "store")
+	defer target.Close()
+	entries, _, err := store.ExportState(s.Store, keyRange, through, 1<<30)
+	requireNoError(t, err)
+	requireNoError(t, target.Import(through, entries))
+	beforeHistory()
+	page, err := s.Store.(*Store).ExportHistory(keyspace.NewRangeSet(keyRange), through, store.HistoryCursor{}, 1<<30)
+	requireNoError(t, err)
+	requireNoError(t, target.(*Store).ImportHistory(page.Values))
+	if actual := scanRange(t, target, s.oldVersion, keyRange); len(page.Values) == 0 || !reflect.DeepEqual(actual, expected) {
+		t.Errorf("the copy of %d old values has %d entries at version %d, which differ from the %d expected", len(page.Values), len(actual), s.oldVersion, len(expected))
+	}
+}
+
+func TestExportOfOldValuesDoesNotWaitForAStalledWrite(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source, startTime := openTransferSource(t, errorfs.OpFileWriteAt), time.Now()
+		defer source.Close()
+		requireNoError(t, source.Apply(source.workload.drawMoves(1)))
+		var checkpoint sync.WaitGroup
+		defer checkpoint.Wait()
+		source.checkCopy(t, keyspace.FullRange, func() {
+			source.hook.Store(new(func() { time.Sleep(time.Minute) }))
+			checkpoint.Go(func() { writeCheckpoint(t, source.Store, nil) })
+			synctest.Wait()
+		})
+		if elapsed := time.Since(startTime); elapsed >= time.Minute || source.hook.Load() != nil {
+			t.Errorf("the copy took %v, expected it to end during a stalled write of 1m0s", elapsed)
+		}
+	})
+}
+
+// The segments are filtered, moved and removed between the lookup of the first stored one and its read.
+func TestExportOfOldValuesSurvivesTheReclamationOfItsSegment(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		source := openTransferSource(t, errorfs.OpFileReadAt)
+		defer source.Close()
+		entries := scanRange(t, source.Store, source.oldVersion, keyspace.FullRange)
+		pinned := keyspace.Range{End: entries[len(entries)/8].Key}
+		source.checkCopy(t, pinned, func() {
+			synctest.Wait()
+			source.hook.Store(new(func() {
+				requireNoError(t, source.RaiseFloors(versionmap.New(source.workload.version).Set(pinned, 0)))
+				reclaimAll(t, source.Store, source.workload.version)
+				_, _, err := source.Store.(*Store).RetireFiles()
+				requireNoError(t, err)
+				settleStore(t, source.Store)
+			}))
+		})
+		if source.hook.Load() != nil {
+			t.Error("the export has read no file")
+		}
+	})
 }

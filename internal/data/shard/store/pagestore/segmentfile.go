@@ -172,15 +172,21 @@ func (r *blockReader) readFrom(files *fileSet, source storedSegment, offset int)
 	return nil, nil
 }
 
-// readSegment returns a copy of the records of a sealed segment. The caller holds ioLock.
+// readSegment returns a copy of the records of a sealed segment, or none if it has been removed. Without ioLock, it may fail if the segment moves.
 func (s *Store) readSegment(source *segment) ([]byte, error) {
+	source.mutex.RLock()
+	stored := source.stored
 	if source.data != nil {
+		defer source.mutex.RUnlock()
 		return slices.Clone(source.data[:source.length]), nil
+	}
+	if source.mutex.RUnlock(); stored == (storedSegment{}) {
+		return nil, nil
 	}
 	var reader blockReader
 	records := make([]byte, 0, s.options.SegmentBytes)
 	for {
-		block, err := reader.readFrom(&s.files, source.stored, len(records))
+		block, err := reader.readFrom(&s.files, stored, len(records))
 		if block == nil {
 			return records, err
 		}
