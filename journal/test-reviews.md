@@ -537,3 +537,21 @@ A model that wrote none of these changes reviewed them by reading. Nobody else h
 | `TestReadBesideTheDeletionOfAMarkerIsRepeated` expects 503; the lost file of outcomes; the parser's `allow_whole_store` | As strict or stricter |
 | The release test's search omits the recorders' keys | As strict for the keys that it wrote |
 | The tests of voters of 0.5.0 and of a restore into 0.3.0 are deleted with their code | Justified, except for `TestLegacyGapOfAResumptionIsCorrected`: **weaker**. It was the only direct test of `isResumedVersion`, which remains for stored gaps. **Restored** as `TestAliasesOutlastTheCorrectionOfAResumptionGap` |
+
+## Storage, throttle and text search tests after a230f4fd
+
+A model that wrote none of these changes reviewed them, by reading unless a run is named.
+
+| Change | Verdict |
+|---|---|
+| `throttle_test.go` became `budget_test.go` | As strict: both tests keep their cases and bounds, for the maintenance share |
+| `TestHistoryReadsArePacedOnlyWhileCommitsArrive` was deleted with its pacer | **Weaker**: both tests of the new pacing pass on a mutant that never charges a read. `TestReadsOfOldChangesUseTheirShareOfTheProcessors` fails on it, with the former tolerance |
+| `TestResumedReaderWaitsForThePacerOncePerReadAhead`, `TestServedReadsLowerTheBackgroundRate` and the literal 60 ms in `TestReadsFailOverFromAPartitionedReplica` | As strict: the bounds are the same |
+| `TestLastCompleteReplicaHoldsTheFeedFloor`: a silent replica that was last seen as lacking now holds the floor | Stricter on safety. The former case remains, with a replica that is up |
+| The known issue of a purge on exhausted disks became a test with three variants | Stricter: it also demands a later put |
+| The shard tests' default cluster version, unedited, has neither stages nor a replay | **Narrower** than it was, since new clusters take other paths. Run once at the latest version, three failed. Two wait for a partly held range, which the stages do not produce. The repair under writes failed only with pages of 64 bytes, and now has a case with stages |
+| Helpers and argument types in the tests of blobs, the ballast and the index builder | As strict |
+| Extraction tests match phrases over joined terms; two known issues became tests; five boundaries instead of three | Stricter. The phrase "last second m3" is no longer forbidden, and rightly, since the text shows it. Four other phrases now are |
+| `FuzzTokenize` skips its reference for a text with a boundary character | **Narrower**, and justified: those characters now have a meaning, which `analysis/boundary_test.go` and `joinedphrase_test.go` check |
+| `TestPhraseBreaksOfReadingsHaveTheirOwnBudget` calls the writer directly, and the test of large readings uses asides | **Narrower**, with the same bounds. Their former HTML produces no separate readings any more |
+| The scores' oracle calls `countOccurrences` instead of `isAtStart` | As strict: both are product code that is apart from the evaluator |
