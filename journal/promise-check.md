@@ -291,3 +291,36 @@ A sixth check, by a model, of ee1e3a0 found no violation, by reading or in these
 32 faults, 172,190 operations, 24,914 commits), 16 of `TestRandomFaults` and 4 of `TestSeparateRolesUnderRandomFaults` (from seed 9940000). The latter also passed 9 runs (from 9950000)
 with a batch cache of 512 bytes, or 4 KiB and 20 ms on relays, which evicted about 20,900 batches by age and 1,900 by size. Batches expire only at an insertion and above 16 MiB,
 so an idle relay keeps its cache, within its byte limit. No fault run was built to reach expiry at the real limits.
+
+## Admission, hedging and elections in 0.7.0
+
+A model that wrote none of those changes ran the model-made history checker on real processes. The machine had 32 cores and a load average of 40 to 235.
+The builds were ec3590a1, that with a first form of the two fixes below, and d49bf34d (marked †).
+
+| Seed | Nodes | Faults | Records, commits | Result |
+|---|---|---|---|---|
+| 7101 | 3, with history, S3 and a following backup | 12 of the default kinds | 298,841, 37,560 | Only the refused batched revert |
+| 7102 | 13 with roles, f = 2, S3 | 14 of the default kinds | 271,786, 32,825 | No violation |
+| 7103 | 9 with roles, history, S3 | Pauses of single nodes for 20 to 200 ms | 172,204, 18,194 | The refused batched revert. A paused node got SIGHUP when the launching shell exited, as a paused `sleep` also does |
+| 7104 | 18 in three zones | Three pauses of a zone for over 20 s, repair delay 5 s | 257,678, 35,020 | No violation; healthy within 22 s |
+| 7105 | 9 with roles, 4 on 0.6.0 | Kills, pauses, cuts, empty disks | 163,985, 16,634 | Only 121 refused page tokens |
+| 7106 | 5, f = 2, Go clients of 0.6.0 | Kills, pauses, lasting cuts | 166,805, 21,530 | No violation |
+| 7107 † | 3, with TLS, history and S3 | 11 kinds, with old and empty disks | 94,958, 9,432 | No violation |
+| 7108 † | 18 in three zones | The leader's zone paused for 112 s, repair delay 20 s | 151,811, 17,929 | No violation; healthy after 13 s |
+| 7109 † | 9 with roles, 4 on 0.6.0 | Kills and pauses | 91,614, 9,675 | Only 66 refused page tokens |
+
+The checker needed two changes for this release. It reverts in one transaction. It accepts `snapshot_too_old` if the message names a recorded purge that began before the read ended,
+and has a higher or an unknown version; pinned and final reads stay strict. The first and third records were checked again with that rule.
+The page tokens are those of text searches that went to a node of the other release, which has another tokenizer. They are refused with that reason until the upgrade is complete.
+
+Directed tests:
+
+- For 40 s single gateways and storage nodes were paused for 20 to 200 ms. No error or wrong result occurred in 6,367 puts that each filled a quota exactly, 6,336 pairs of blind puts,
+  6,519 moves under chosen ids with as many onto an occupied key, 4,586 reuses of a refused id, and 1,688 repeated increments under idempotency keys. The hedges were not counted.
+- Closed loops of 2,000 HTTP writers, and of 2,000 S3 writers of distinct keys, got no error. On four keys through two S3 gateways 6.6% got 503, and 2.5% with 0.6.0, in one run each.
+- Two bugs of the admission controller: [the client's limit](bugs/bug-limit-never-recovers-without-commits.md) and [the gateway's](bugs/bug-abandoned-uploads-lower-the-limit.md).
+- The six reproductions of ordinary trouble passed once each, at load averages of 30 to 59. **That of HTTP callers who retry at once then failed in six of six further runs that reached the pause**,
+  at load averages of 45 to 235: 0 to 244 of 1,000 puts/s returned. Five more runs collapsed before any pause, and so did one of 0.6.0. Its nodes have one processor each, and over half of a profile was connections and their requests.
+  One node had 3,528 waiters although there were 2,000 callers: a put waits before its body is read, so its caller's departure goes unnoticed. Not fixed.
+
+Not covered: a dead shard or a long lease beside thousands of calls, the full voter's reserve, power loss, and the Python and TypeScript clients.

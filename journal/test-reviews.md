@@ -555,3 +555,20 @@ A model that wrote none of these changes reviewed them, by reading unless a run 
 | `FuzzTokenize` skips its reference for a text with a boundary character | **Narrower**, and justified: those characters now have a meaning, which `analysis/boundary_test.go` and `joinedphrase_test.go` check |
 | `TestPhraseBreaksOfReadingsHaveTheirOwnBudget` calls the writer directly, and the test of large readings uses asides | **Narrower**, with the same bounds. Their former HTML produces no separate readings any more |
 | The scores' oracle calls `countOccurrences` instead of `isAtStart` | As strict: both are product code that is apart from the evaluator |
+
+## Commit path, transport, consensus, failover and placement in 0.7.0 (a230f4fd to 80ec64e6)
+
+A model that wrote none of these changes read their diffs. It ran no mutants.
+
+| Change | Verdict |
+|---|---|
+| `TestHedge` and the test of `Latency` moved to package `hedge`; `TestReadsFailOverFromAPartitionedReplica` has 60 ms for three delays of 20; the rate tests of `throttle` moved | As strict: the same cases and bounds. `BenchmarkHedge` has no successor |
+| The tests of range leases admit records through a gate; those of blob groups and read owners use new helpers | As strict |
+| `TestRaftLibraryWarningsAreLogged` steps the quorum check instead of ticking, and reads the held records | **Narrower**: it ends before the logger. Justified, since the node now times that check |
+| `TestLastCompleteReplicaHoldsTheFeedFloor` holds the floor for an absent replica that was last seen as lacking | Stricter on safety. The case without a complete replica remains, with a running node |
+| `TestHistoryReadsArePacedOnlyWhileCommitsArrive` went with its pacer | Replaced by `TestOnlyReadersOfOldChangesWaitForTheBudget`, and by the budget's idle case |
+| The known issues of the full voter and of a purge on full disks became ordinary tests | Stricter |
+| The controller's test of latency without load checks every second, and has two more cases | Stricter |
+| An open snapshot in `healtest` carries a signed read ticket | As strict: without it the leader's absence would refuse the read before the node's own checks |
+| The wall clock's list has files for date records | Justified by their stated uses |
+| Tests of voters, gaps, restores and request fields of 0.5.0 and earlier were deleted | Justified: their code is gone. `TestEveryNewRequestFieldHasACompatibilityDecision` also forced a decision for each new request field, and has no successor for 0.6.0 |

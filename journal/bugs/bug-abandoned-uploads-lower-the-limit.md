@@ -13,7 +13,7 @@ The unchanged build failed that run too, on a machine with a load average of 170
 Now a write that has waited over 10 ms for its body or its key gives no such sample, and all others count as before.
 The limit stayed above 1,700 in both cases and beside a full quota, and above 900 beside slow holders of turns.
 Three bursts beside the abandoned uploads had medians of 815, 294 and 127 ms, and with 0.6.0 of 707, 283 and 186.
-Beside the busy key they had 531 and 993 ms, and with 0.6.0 175 and 240. The limit was 2,560 then, so that has another cause.
+Beside the busy key they had 657 and 1,050 ms, and with 0.6.0 613 and 1,011. In both, over 400 puts waited in the queue `scheduler`, which delays a tenant whose load has grown.
 
 The limit is still shared, so a tenant with most of a gateway's commits can lower it while these wait for a failed shard. That was not run.
 
