@@ -586,6 +586,7 @@ A prefix gives the class: CI for an unreliable check, L for a loss, W for a wron
 - SEC26: [A purge left the keys and digests of completed uploads](bugs/bug-SEC26-purge-keeps-receipts.md)
 - SEC28: [A slower run of a whole restore left replaced bodies under hidden keys](bugs/bug-SEC28-slower-restore-leaves-bodies.md)
 - SEC32: [A few hundred large headers without a credential closed other handshakes](bugs/bug-SEC32-large-headers-close-handshakes.md)
+- SEC33: [A confirmed erasure left the names of erased S3 versions](bugs/bug-SEC33-confirmed-erasure-leaves-names.md)
 - C9: [After a purge on full disks, no node started again (C9)](bugs/bug-C9-purge-on-full-disks-prevents-start.md)
 - C10: [A recursive delete under a retention exhausted every replica's memory (C10)](bugs/bug-C10-retained-delete-exhausts-memory.md)
 - C11: [History, usage and audited calls ran outside the memory limit](bugs/bug-C11-calls-outside-admission.md)

@@ -179,6 +179,18 @@ func (s *erasureSet) findErasure(key string, version keyspace.Version) (state er
 	return state, isPending
 }
 
+// HasErasureThrough reports whether an erasure with a commit time at or below timeMs is pending.
+func (t *Table) HasErasureThrough(timeMs uint64) bool {
+	t.erasures.mutex.RLock()
+	defer t.erasures.mutex.RUnlock()
+	for _, state := range t.erasures.states {
+		if state.commit.TimeMs <= timeMs {
+			return true
+		}
+	}
+	return false
+}
+
 // GetErasureBytes returns the memory of the pending erasures.
 func (t *Table) GetErasureBytes() uint64 { return t.erasures.memoryBytes.Load() }
 

@@ -11,12 +11,12 @@ import (
 )
 
 // HasReleasedPurges reports whether the replica can no longer mark, serve or export anything that the purges through the commit time
-// timeMs have removed. version is at or above their commits.
+// timeMs have removed. version is at or above their commits. Each checkpoint has the keys of the pending erasures, so the earlier ones must have ended.
 func (r *Replica) HasReleasedPurges(ctx context.Context, timeMs uint64, version keyspace.Version) (isReleased bool) {
 	_ = r.writeLock.run(ctx, func() error { // The result stays false.
 		state, sweep := r.ranges.Load(), r.sweeper.complete
 		isReleased = len(state.tracked) == 0 || sweep != nil && sweep.timeMs > timeMs && min(sweep.version, r.checkpoint.Load().version, r.getJournalFloor()) >= version &&
-			!slices.ContainsFunc(state.floors.GetRangesBelow(version), state.tracked.Overlaps)
+			!slices.ContainsFunc(state.floors.GetRangesBelow(version), state.tracked.Overlaps) && !r.retentions.HasErasureThrough(timeMs)
 		return nil
 	})
 	return isReleased

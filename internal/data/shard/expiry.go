@@ -98,7 +98,7 @@ func (s *rowSweeper) runSweep(ctx context.Context) error {
 	}
 	r.retentions.ObserveWatermarks(start)
 	begun := &erasureCutoff{timeMs: start.CommitTimeMs, version: r.progress.getApplied()}
-	if s.unswept = s.unswept.Union(r.retentions.BeginSweep(start.CommitTimeMs)); len(s.unswept) == 0 && !r.retentions.HasRules() {
+	if s.unswept = s.unswept.Union(r.retentions.BeginSweep(start.CommitTimeMs)); len(s.unswept) == 0 && !r.retentions.HasRules() && r.retentions.GetErasureBytes() == 0 {
 		return s.recordCompletion(ctx, begun)
 	}
 	decided := s.waitForWatermarks(ctx, func(marks *topologypb.Watermarks) bool {

@@ -214,6 +214,11 @@ var defects = []defect{
 		"tools/backup", "TestAbandonedWholeRestoreBeginsNoFurtherFence", `expected one ended fence`,
 	},
 	{
+		"confirm_purge_beside_pending_erasures",
+		"data/shard/erasure.go", " && !r.retentions.HasErasureThrough(timeMs)", "",
+		"testing/retentiontest", "TestWaitForErasureCoversTheNamesOfErasedVersions", `is still in`,
+	},
+	{
 		"select_skipped_time",
 		"tools/backup/skippedtimes.go", "if instant.After(skipped.After) &&", "if false &&",
 		"tools/backup", "TestTimeThatAReversedClockStepSkippedSelectsNoState", `expected a refusal`,

@@ -104,3 +104,28 @@ func TestNodeErasesAPurgeAfterALongAbsence(t *testing.T) {
 		}
 	})
 }
+
+// A pending erasure has the name of its key. Its removal takes one more sweep, also after the last retention has ended.
+func TestWaitForErasureCoversTheNamesOfErasedVersions(t *testing.T) {
+	for _, isVersioningRemoved := range []bool{false, true} {
+		t.Run(fmt.Sprint("isVersioningRemoved=", isVersioningRemoved), func(t *testing.T) {
+			runFixture(t, 1, func(f *fixture) {
+				const key = "b/purged/" + purgedName
+				f.enableVersioning("b/", time.Hour)
+				version := f.putText(key, "erased")
+				// The purge then falls within the first sweep of the retention.
+				time.Sleep(20 * time.Second)
+				requireValue(f.client.Transact(f.Context(), func(tx *quire.Tx) error {
+					tx.Delete(key)
+					tx.EraseVersion(key, version)
+					return nil
+				}))
+				if isVersioningRemoved {
+					f.enableVersioning("b/", 0)
+				}
+				requireValue(f.client.Purge(f.Context(), "b/purged/"))
+				f.requireErasure([]string{purgedName})
+			})
+		})
+	}
+}
