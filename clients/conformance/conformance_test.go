@@ -73,6 +73,7 @@ func TestConformance(t *testing.T) {
 			"RetryBudget": testRetryBudget, "OverloadedGateways": testOverloadedGateways, "IsolatedGateways": testIsolatedGateways,
 			"RequestDeadline": testRequestDeadline, "SharedResolution": testSharedResolution,
 		},
+		{"IdleClientLearnsOfANewNode": testIdleClientLearnsOfANewNode},
 		{"SeveralSilentNodes": testSeveralSilentNodes},
 		{"SlowLink": testSlowLink, "ManyUnknownOutcomes": testManyUnknownOutcomes},
 		{"SlowListing": testSlowConsumer("list")},

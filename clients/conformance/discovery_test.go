@@ -1,16 +1,24 @@
 package conformance
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/base/release"
 	"github.com/palisade-docs/quire/internal/rpc/auth"
 	"github.com/palisade-docs/quire/internal/testing/knownissue"
 	"github.com/palisade-docs/quire/internal/tools/devcluster"
+	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
 // discoveryInterval is the age of its list of nodes at which a request of the Python or TypeScript client refreshes it.
@@ -57,7 +65,44 @@ func (c *cluster) replaceNode(t *testing.T, beforeRemoval func()) {
 	requireNoError(t, c.checkBody(t, "key", "body"))
 }
 
-// One request between the join and the removal suffices. The Go client refreshes in the background instead.
+// The client makes no request between the join of the second node and the removal of the first.
+func testIdleClientLearnsOfANewNode(t *testing.T, s scenario) {
+	var listedAddress atomic.Pointer[string]
+	listNode := func(_ context.Context, _ proto.Message, forward func() (proto.Message, error)) (proto.Message, error) {
+		response, err := forward()
+		if discovery, isDiscovery := response.(*quirev1.GetEndpointsResponse); isDiscovery && err == nil {
+			discovery.Endpoints = []*quirev1.Endpoint{{Address: *listedAddress.Load(), IsCommitGateway: true}}
+		}
+		return response, err
+	}
+	var isRemoved, hasListedSecond atomic.Bool
+	second := s.startInterceptor(t, release.Support{}, listNode)
+	first := s.startInterceptor(t, release.Support{}, func(ctx context.Context, request proto.Message, forward func() (proto.Message, error)) (proto.Message, error) {
+		if isRemoved.Load() {
+			return nil, newInjectedError(errcode.Unavailable)
+		}
+		response, err := listNode(ctx, request, forward)
+		if discovery, isDiscovery := response.(*quirev1.GetEndpointsResponse); isDiscovery && err == nil {
+			hasListedSecond.Store(discovery.Endpoints[0].Address == second.address)
+		}
+		return response, err
+	})
+	listedAddress.Store(&first.address)
+	config := s.buildPlaintextConfig(first.address)
+	config.UseDiscovery = true
+	d := connectDriver(t, s.language, config)
+	listedAddress.Store(&second.address)
+	waitUntil(t, func() error {
+		if !hasListedSecond.Load() {
+			return errors.New("the idle client has made no discovery")
+		}
+		return nil
+	})
+	isRemoved.Store(true)
+	requireValues(t, d.runCommand(s.newTransaction("stat ~/absent")), "absent")
+}
+
+// One request between the join and the removal suffices. The Go client refreshes only in the background.
 func testNodeReplacement(t *testing.T, key *auth.ClusterKey) {
 	c := startCluster(t, key, 1, quire.InitOptions{})
 	c.putObject(t, "key", "body")
@@ -79,7 +124,7 @@ func testNodeReplacement(t *testing.T, key *auth.ClusterKey) {
 	requireReads()
 }
 
-// SIGSTOP keeps the Go client from refreshing, however long the replacement takes. The other clients need only be idle.
+// SIGSTOP keeps the Go client from refreshing, however long the replacement takes.
 func TestKnownIssueClientWithoutARefreshLosesReplacedNodes(t *testing.T) {
 	const message, timeoutMs = "the client reaches no node after the replacement", 5000
 	knownissue.ExpectFailure(t, message)

@@ -17,6 +17,8 @@ const SEED_TIMEOUT_MS = 1_000;
 const DISCOVERY_INTERVAL_MS = 1_000;
 /** Replaces DISCOVERY_INTERVAL_MS for first attempts without useDiscovery. */
 const VERIFICATION_INTERVAL_MS = 30_000;
+/** The period of discoveries in an idle client, all of whose nodes may be replaced. */
+const REFRESH_INTERVAL_MS = 30_000;
 /** While commit gateways refuse, a client tries one other node in this time, in case they are isolated. */
 const OTHER_NODE_INTERVAL_MS = 1_000;
 export const TRANSIENT_CODES = ["unavailable", "overloaded"];
@@ -119,6 +121,7 @@ export class Router {
   readonly #discoveries = new Map<string, Promise<void>>();
   readonly #budget = new RetryBudget();
   #otherNodeTime = -Infinity;
+  #refreshTimer?: NodeJS.Timeout;
   #gateways: string[];
   #addresses: string[];
   #address: string;
@@ -145,9 +148,21 @@ export class Router {
     // A seed that has refused the token may be in another cluster.
     this.#address = this.#seeds[results.findIndex((result) => result.status === "fulfilled")] ?? this.#address;
     await this.sendRequest(ClusterService.method.getEndpoints, {});
+    if (this.#useDiscovery) this.#refreshTimer = setInterval(() => void this.#refreshNodes(), REFRESH_INTERVAL_MS).unref();
+  }
+
+  /** Makes one attempt at a discovery. After a failure, the next one goes to another node. */
+  async #refreshNodes(): Promise<void> {
+    const address = this.#address;
+    try {
+      await this.#verifyNode(address, FIRST_ATTEMPT_TIMEOUT_MS, false);
+    } catch {
+      if (this.#address === address) this.#address = this.#getNextAddress(address);
+    }
   }
 
   close(): void {
+    clearInterval(this.#refreshTimer);
     this.#transport.close();
   }
 

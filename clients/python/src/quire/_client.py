@@ -4,14 +4,16 @@ import copy
 import functools
 import os
 import time
+import weakref
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import Self
 
 from quire._checkpoint import Checkpoint
 from quire._commit import Committer
 from quire._errors import QuireError
+from quire._renewal import Renewal
 from quire._retry import Result, TransactionRunner
-from quire._router import Router
+from quire._router import REFRESH_INTERVAL_SECONDS, Router
 from quire._snapshot import Snapshot
 from quire._source import BinaryReader, SourceGuard
 from quire._transaction import Transaction
@@ -25,6 +27,16 @@ MAX_SEARCH_WAIT_MS = 30_000
 SEARCH_POLL_WAIT_MS = 5_000
 WATCH_WAIT_MS = 2_000
 MAX_WATCH_RESPONSE_BYTES = 2 << 20
+
+
+def start_refreshes(router: Router) -> Renewal:
+    """Keep the nodes of an idle client current, since all that it knows may be replaced."""
+
+    def refresh_nodes() -> float:
+        router.refresh_nodes()
+        return REFRESH_INTERVAL_SECONDS
+
+    return Renewal(refresh_nodes, REFRESH_INTERVAL_SECONDS)
 
 
 class Client:
@@ -50,9 +62,13 @@ class Client:
         try:
             self._router = Router(self._transport, endpoints, timeout, use_discovery)
         except BaseException:
-            self.close()
+            self._transport.close()
             raise
         self._committer = Committer(self._router)
+        self._refreshes = start_refreshes(self._router) if use_discovery else None
+        if self._refreshes:
+            # The thread refers to the router, but not to the client.
+            weakref.finalize(self, self._refreshes.stop_renewal)
 
     def __enter__(self) -> Self:
         return self
@@ -61,6 +77,8 @@ class Client:
         self.close()
 
     def close(self) -> None:
+        if self._refreshes:
+            self._refreshes.stop_renewal()
         self._transport.close()
 
     def run_transaction(

@@ -27,6 +27,8 @@ SEED_TIMEOUT_SECONDS = 1.0
 DISCOVERY_INTERVAL_SECONDS = 1.0
 # Replaces DISCOVERY_INTERVAL_SECONDS for first attempts without use_discovery.
 VERIFICATION_INTERVAL_SECONDS = 30.0
+# The period of discoveries in an idle client.
+REFRESH_INTERVAL_SECONDS = 30.0
 # While commit gateways refuse, a client tries one other node in this time, in case they are isolated.
 OTHER_NODE_INTERVAL_SECONDS = 1.0
 TRANSIENT_CODES = ("unavailable", "overloaded")
@@ -173,6 +175,19 @@ class Router:
                     code = "overloaded" if error.code == "overloaded" else "unavailable"
                     raise QuireError(code, f"no response within {self.timeout} s: {error.message}") from error
 
+    def refresh_nodes(self) -> None:
+        """Make one attempt at a discovery. After a failure, the next one goes to another node."""
+        address = self._address
+        try:
+            self._verify_node(address, FIRST_ATTEMPT_TIMEOUT_SECONDS, is_retry=False)
+        except QuireError:
+            if self._address == address:
+                self._address = self._get_next_address(address)
+
+    def _get_next_address(self, address: str) -> str:
+        addresses = self._addresses
+        return addresses[(addresses.index(address) + 1) % len(addresses) if address in addresses else 0]
+
     def pay_for_retry(self, attempt_count: int, deadline: float) -> None:
         """Back off until the budget has paid for an attempt, deadline has passed, or the client is closed."""
         wait_for_retry(attempt_count)
@@ -185,7 +200,7 @@ class Router:
         addresses, refusing = self._addresses, history.refusing_addresses
         gateways = [gateway for gateway in self._gateways if gateway not in history.unreachable_addresses]
         if not refusing or (not gateways and error.code != "overloaded"):
-            return addresses[(addresses.index(address) + 1) % len(addresses) if address in addresses else 0]
+            return self._get_next_address(address)
         if untried := [gateway for gateway in gateways if gateway not in refusing]:
             return untried[0]
         if error.code != "overloaded" and time.monotonic() - self._other_node_time >= OTHER_NODE_INTERVAL_SECONDS:
