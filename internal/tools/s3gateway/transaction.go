@@ -1,6 +1,7 @@
 package s3gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -12,6 +13,7 @@ import (
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/base/lifetime"
 	"github.com/palisade-docs/quire/internal/rpc/api"
 	"github.com/palisade-docs/quire/internal/rpc/latewrite"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
@@ -20,10 +22,15 @@ import (
 // transactionTimeout bounds the retries after conflicts.
 const transactionTimeout = 30 * time.Second
 
+const disconnectPollInterval = 20 * time.Millisecond
+
 // unconditionalClass is the group class of the puts, copies and deletes whose effect does not depend on the state of their key.
 const unconditionalClass = "unconditional"
 
 var errStalled = newError(http.StatusServiceUnavailable, "ServiceUnavailable", "The write was delayed, and a newer one may have overtaken it. Send it again.")
+
+// errAttemptEnded makes Transact return without a commit or a retry.
+var errAttemptEnded = errors.New("the attempt has ended")
 
 // transactionFunc must read each key that it replaces or deletes, so that a commit that arrives after a newer write aborts.
 type transactionFunc = func(ctx context.Context, tx *quire.Tx) error
@@ -48,7 +55,12 @@ func (r *request) commitTransaction(function transactionFunc) (quire.Version, er
 // It keeps the lock of the key and the stall timer, so that fallback undoes no later write.
 func (r *request) commitWithFallback(function, fallback transactionFunc) (committedVersion quire.Version, commitErr error) {
 	defer func() { r.committedVersion = committedVersion }()
-	parent := r.addVersioningDependency(r.ctx)
+	parent, cancelTransaction := context.WithCancel(r.addVersioningDependency(r.ctx))
+	defer cancelTransaction()
+	if r.wire.source != nil {
+		// The client's admission serves the newest first and lowers its limit only if it sees that callers give up.
+		defer r.cancelOnDisconnect(parent, cancelTransaction)()
+	}
 	if r.isQueued {
 		var groupErr error
 		if r.guard.GroupClass = r.groupClass; r.groupClass != "" {
@@ -88,7 +100,7 @@ func (r *request) commitWithFallback(function, fallback transactionFunc) (commit
 			continue
 		}
 		if errors.Is(err, errStalled) {
-			result, err = r.commitAtKnownVersion(ctx, function, hasAdvanced)
+			result, err = r.admitStalledCommit(ctx, function, hasAdvanced)
 		}
 		if errors.Is(err, errStalled) && r.advanceKnownVersion(ctx) {
 			hasAdvanced = true
@@ -101,6 +113,20 @@ func (r *request) commitWithFallback(function, fallback transactionFunc) (commit
 		}
 		return result.Version, err
 	}
+}
+
+// cancelOnDisconnect calls cancel once the caller has closed its socket, until ctx ends or stop is called.
+func (r *request) cancelOnDisconnect(ctx context.Context, cancel func()) (stop func() bool) {
+	connection, hasTLS := r.wire.connection, r.wire.source.TLS != nil
+	return context.AfterFunc(r.wire.source.Context(), func() {
+		// The end of the TLS layer precedes that of the socket, and is no disconnect by itself.
+		for hasTLS && !latewrite.IsDisconnected(connection) {
+			if !lifetime.Sleep(ctx, disconnectPollInterval) {
+				return
+			}
+		}
+		cancel()
+	})
 }
 
 // addVersioningDependency makes the commits under the result conflict with a change of the bucket's settings, which they
@@ -170,6 +196,22 @@ func (r *request) checkAttempt(ctx context.Context, tx *quire.Tx) error {
 		return errStalled
 	}
 	return nil
+}
+
+// admitStalledCommit runs commitAtKnownVersion in the client's admission, which covers only Transact. In an overload,
+// that queue itself stalls every request.
+func (r *request) admitStalledCommit(ctx context.Context, function transactionFunc, hasAdvanced bool) (result quire.Result, commitErr error) {
+	_, err := r.client.Transact(ctx, func(*quire.Tx) error {
+		if err := r.guard.CheckAttempt(ctx, r.guard.GetKnownVersion()); err != nil {
+			return newUnavailableError(err)
+		}
+		result, commitErr = r.commitAtKnownVersion(ctx, function, hasAdvanced)
+		return errAttemptEnded
+	})
+	if !errors.Is(err, errAttemptEnded) {
+		return result, cmp.Or(commitErr, err)
+	}
+	return result, commitErr
 }
 
 // commitAtKnownVersion makes one attempt, which aborts if its keys were written since the request stalled.
