@@ -209,6 +209,7 @@ Figures and names of tests here are history, taken at the commit that added them
 - [Independent check of the promises](promise-check.md)
 - [Check of release 0.5.0 against its promises](release-check.md)
 - [Reviews of changed tests and rules](test-reviews.md)
+- [An attempt to lose a byte in the storage changes of 0.7.0](storage-trial.md)
 - [Upgrades from the real binaries of each release](upgrade-check.md)
 
 ## Bugs
