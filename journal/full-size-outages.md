@@ -6,3 +6,5 @@
 2. Does the goodput hold at three times the capacity, with deadlines of 10 s and of 250 ms?
 3. What do early hedges, six commit gateways, half the spacing and no stretching of intervals each gain? The hosts change within minutes, so one run rotates the variants every 7 s.
 4. Where does a commit's time go between the gateway and the leader?
+
+A second cluster then asked: does the final build also survive a cut-off zone, voters that pause, and a machine that returns after 15 minutes beside `peak`? Do replicas catch up faster from their peers?
