@@ -40,3 +40,23 @@ cluster's speed. It replaces the client's retry slots and its budgets for each n
 [The runs on 300 nodes](full-size-outages.md) have the rest. They measure the controller together with the shared status and the generator's new order, not alone.
 
 **Not built.** A framed commit carries no deadline, since nodes of 0.6.0 refuse unknown fields. Its cancellation reaches the node, which then drops it before storing. A read in a turn has `timeout_ms`.
+
+## HTTP callers that retry at once: not solved
+
+2,000 callers put 1,000 objects/s to three nodes with one processor each, and retry after 250 ms on a new connection. After a pause of 3 s that is 8,000 connections/s.
+Accepting, parsing, answering and closing them takes about half of a node's processor, the leader's accept queue fills, and each hop of an admitted put waits behind them.
+0.6.0 then commits 8 puts/s. These are the puts/s in seconds 25 to 35, with two to four runs side by side on one machine:
+
+| Variant | Puts/s of 1,000 |
+|---|---|
+| Today's code | 466, 104, 342, 213 |
+| No response to a caller that has left | 32 |
+| Also: a yield after each accept; a sleep after 8 or 16 | 104; 50, 19. The accept queue then holds only expired requests |
+| No such response, and closed connections are dropped at the accept | 350 |
+| The body is copied before the admission, so that net/http notices a departure, with or without the above | Full recovery in five runs, within 3 to 12 s; 79 in the sixth |
+| The admission follows the fresh snapshot and the body | 115, 139, about 700 |
+| The body, the admission, then the snapshot, which a slow body starts earlier | 44, 0, 78, 152 |
+| The same with a least limit of 128 | 277, 224 |
+
+The system is bistable: the callers' backlog shrinks only above 1,000 commits/s. In two failed runs the load generator itself used 2 to 2.6 of its 3 processors, so it may add to the late decline.
+Noticing departures is the only lead. Why the copy recovers and the ordinary read of the body does not is unknown, so **none of this was merged**. The difference is the guard's steps, the buffer's admission and the read deadline.
