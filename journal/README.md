@@ -778,3 +778,4 @@ A prefix gives the class: CI for an unreliable check, L for a loss, W for a wron
 - W202: [The console blamed the wrong tenant, and kept the last tenant's path](bugs/bug-W202-console-misleads.md)
 - W203: [An abandoned restore fenced the cluster again, and continued](bugs/bug-W203-abandoned-restore-continues.md)
 - W204: [An export of the history at an earlier version names purged keys](bugs/bug-W204-export-names-purged-keys.md)
+- [A new base latency repeated the collapse that had preceded it](bugs/bug-new-base-repeats-the-collapse.md)

@@ -123,6 +123,19 @@ So nothing collapses, but short deadlines keep only half of what long ones commi
 - **`peak`, 150 s:** 24,788 commits/s without a failure at 61 and 244 ms, beside 225,000 reads/s at 21 to 23 and under 100 ms. Index builders refused or timed out 2.5% of the text searches and 0.4% of the path searches; the goal is 0.1%. No floor was run.
 - **Folders that all generators share, 40 s:** 24,886/s without a failure at 22 and 62 ms. No floor was run.
 
+## Three nodes on one machine
+
+Three alternating runs of 4 to 8 s on 32 cores, with 1 million objects, each release with its own `quire-bench`. No transaction failed, and all audits passed. The host withheld most from the first run of 0.6.0.
+
+| Load | 0.6.0 | f277e383 |
+|---|---|---|
+| One client: p50 ms | 3.1, 2.8, 3.2 | 3.4, 2.6, 3.3 |
+| 25,000/s: p99 ms | 1,391, 19, 27 | 24, 22, 21 |
+| 768 clients: commits/s | 28,238, 43,270, 41,941 | 38,167, 36,427, 40,325 |
+| 768 clients: server CPU µs per commit | 513, 422, 421 | 465, 459, 443 |
+
+So nothing got faster here, and **the saturated rate may be a tenth lower**, with 5 to 10% more CPU per commit. The cause is not known: tracing, admission and hedges are all new on that path.
+
 ## Waste
 
 The two clusters and a tiny one took about 725 core-hours. About 55 were lost to a race in the script that restarted all nodes, and 80 to 100 while the second cluster waited for a failed build. Build before starting the machines.

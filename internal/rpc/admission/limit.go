@@ -17,6 +17,8 @@ const (
 	minRoundDuration    = 50 * time.Millisecond
 	// A queue is standing once all rounds of standingDuration have been slow. Pauses of nodes let a fast one through.
 	standingDuration = 500 * time.Millisecond
+	// For lossMemory after a round that lost most of its work, a new base latency does not restore the initial limit.
+	lossMemory = 30 * time.Second
 	// Each round moves the base latency by 1/baseSmoothingDivisor of its distance from the measured one.
 	baseSmoothingDivisor = 16
 	// So little work in progress causes no queue, so its latency is the base latency.
@@ -98,12 +100,15 @@ func (l *limit) finishRound(now time.Time, latency, median time.Duration) {
 		l.raiseValue(ratio)
 	case now.Sub(l.fastRoundTime) < standingDuration:
 		l.stepCount = 0
-	case l.value > minLimit || now.Sub(l.lostRoundTime) < 2*standingDuration:
+	case l.value > minLimit || now.Sub(l.lostRoundTime) < 2*(standingDuration+latency):
 		// After a loss, the queue may still hold work that its callers have given up.
 		l.reduceValue(ratio)
 	case ratio > peerTargetRatio:
 		// Another limit may be holding the latency at its own target. A new base would begin a race of targets.
 		l.baseLatency, l.fastRoundTime = (latency+latency/32-queueingAllowance)*2/3, now
+	case now.Sub(l.lostRoundTime) < lossMemory:
+		// The initial value would lose the work again, so the value grows by rounds.
+		l.baseLatency, l.fastRoundTime = latency, now
 	default:
 		l.baseLatency, l.value, l.fastRoundTime = latency, l.initial, now
 	}
