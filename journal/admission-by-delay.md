@@ -41,7 +41,7 @@ cluster's speed. It replaces the client's retry slots and its budgets for each n
 
 **Not built.** A framed commit carries no deadline, since nodes of 0.6.0 refuse unknown fields. Its cancellation reaches the node, which then drops it before storing. A read in a turn has `timeout_ms`.
 
-## HTTP callers that retry at once: not solved
+## HTTP callers that retry at once
 
 2,000 callers put 1,000 objects/s to three nodes with one processor each, and retry after 250 ms on a new connection. After a pause of 3 s that is 8,000 connections/s.
 Accepting, parsing, answering and closing them takes about half of a node's processor, the leader's accept queue fills, and each hop of an admitted put waits behind them.
@@ -49,7 +49,7 @@ Accepting, parsing, answering and closing them takes about half of a node's proc
 
 | Variant | Puts/s of 1,000 |
 |---|---|
-| Today's code | 466, 104, 342, 213 |
+| The code of f277e383 | 466, 104, 342, 213 |
 | No response to a caller that has left | 32 |
 | Also: a yield after each accept; a sleep after 8 or 16 | 104; 50, 19. The accept queue then holds only expired requests |
 | No such response, and closed connections are dropped at the accept | 350 |
@@ -59,4 +59,5 @@ Accepting, parsing, answering and closing them takes about half of a node's proc
 | The same with a least limit of 128 | 277, 224 |
 
 The system is bistable: the callers' backlog shrinks only above 1,000 commits/s. In two failed runs the load generator itself used 2 to 2.6 of its 3 processors, so it may add to the late decline.
-Noticing departures is the only lead. Why the copy recovers and the ordinary read of the body does not is unknown, so **none of this was merged**. The difference is the guard's steps, the buffer's admission and the read deadline.
+**None of these variants was merged.** I had blamed the connections, and had not traced the limit. A failed S3 test then showed that [a new base latency restored the initial limit](bugs/bug-new-base-repeats-the-collapse.md) in the middle of a recovery.
+With that fix, three runs of three recovered fully, 3, 16 and 7 s after the pause. They ran one at a time on a busy machine, so they are not comparable with the table, and no run tried the old code beside them.
