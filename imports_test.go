@@ -36,6 +36,14 @@ func compileTreePattern(expression string) *regexp.Regexp {
 	return regexp.MustCompile("^(" + expression + ")(/|$)")
 }
 
+func TestPromiseCheckImportsOnlyPublicPackages(t *testing.T) {
+	command := exec.CommandContext(t.Context(), "go", "list", "-f", `{{join .Imports " "}}`, "./internal/testing/promisecheck")
+	command.Env, command.Stderr = append(command.Environ(), "GOOS=linux"), t.Output()
+	if output, err := command.Output(); err != nil || strings.Contains(string(output), modulePath+"internal") {
+		t.Errorf("the imports are %s, with error %v; expected no internal package", output, err)
+	}
+}
+
 func TestImportRules(t *testing.T) {
 	const dataPackages = "internal/(base|data|ordering|rpc|storage)"
 	dependencies := listDependencies(t)
