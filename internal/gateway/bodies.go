@@ -59,7 +59,7 @@ func (g *Gateway) placeBodies(ctx context.Context, attempt *commitAttempt, writt
 		if err != nil {
 			return err
 		}
-		g.config.Garbage.NoteUpload(epoch)
+		g.config.Garbage.NoteUpload(epoch, chunkedBytes)
 		chunks, err := g.config.Blobs.PutChunks(ctx, epoch, contents)
 		if err != nil {
 			return err

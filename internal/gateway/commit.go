@@ -172,7 +172,7 @@ func (g *Gateway) certifyRequest(ctx context.Context, request *quirev1.CommitReq
 	}
 	err = g.submitMutations(ctx, attempt, mutations)
 	if attempt.outcome.Status == certifier.StatusCommitted {
-		noteGarbage(g.config.Garbage, writes, attempt.outcome.Version)
+		noteGarbage(g.config.Garbage, writes, mutations, attempt.outcome.Version)
 	} else if errcode.Has(err, errcode.OutcomeUnknown) {
 		g.config.Garbage.NoteRemoval(g.config.Sequencer.GetKnownVersion() + 1)
 	}

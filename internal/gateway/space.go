@@ -1,12 +1,14 @@
 package gateway
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
 	"github.com/palisade-docs/quire/internal/base/daterecord"
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/base/object"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/storage/disk"
 )
@@ -14,23 +16,36 @@ import (
 // GarbageHints receives the events after which a chunk may be unreferenced. See collector.Collector.
 // No method may block.
 type GarbageHints interface {
-	NoteUpload(leaseEpoch uint64)
+	NoteUpload(leaseEpoch uint64, byteCount int)
+	NoteCommittedChunk(chunk object.ChunkRef)
 	NoteRemoval(version keyspace.Version)
 	NoteReplacement(version keyspace.Version, keys []string)
 }
 
-// noteGarbage reports what the commit of writes at version may have left unreferenced. A move or a
+// noteGarbage reports what the commit of writes, as mutations at version, may have left unreferenced. A move or a
 // copy to a free key leaves nothing.
-func noteGarbage(hints GarbageHints, writes []write, version keyspace.Version) {
+func noteGarbage(hints GarbageHints, writes []write, mutations []object.Mutation, version keyspace.Version) {
 	var replacedKeys []string
+	hasRemoval, hasRecursiveRemoval := false, false
 	for index := range writes {
 		switch w := &writes[index]; {
-		case w.kind == writeDelete || w.isOverwrite || w.past != nil || w.kind == writePut && len(w.body.descriptor.Chunks) > 0:
-			hints.NoteRemoval(version)
-			return
 		case w.kind == writePut:
-			replacedKeys = append(replacedKeys, w.key)
+			replacedKeys, hasRemoval = append(replacedKeys, w.key), hasRemoval || len(w.body.descriptor.Chunks) > 0
+			for _, chunk := range w.body.descriptor.Chunks {
+				hints.NoteCommittedChunk(chunk)
+			}
+		case w.kind == writeDelete || w.isOverwrite || w.past != nil:
+			replacedKeys, hasRemoval, hasRecursiveRemoval = append(replacedKeys, cmp.Or(w.destination, w.key)), true, hasRecursiveRemoval || w.isRecursive
 		}
+	}
+	if hasRecursiveRemoval {
+		replacedKeys = make([]string, len(mutations))
+		for index, mutation := range mutations {
+			replacedKeys[index] = mutation.Key
+		}
+	}
+	if hasRemoval {
+		hints.NoteRemoval(version)
 	}
 	if len(replacedKeys) > 0 {
 		hints.NoteReplacement(version, replacedKeys)

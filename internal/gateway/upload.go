@@ -95,7 +95,7 @@ func (g *Gateway) UploadPart(ctx context.Context, request *quirev1.UploadPartReq
 			part.EndState, err = digest.MarshalBinary()
 			return err
 		}
-		g.config.Garbage.NoteUpload(part.LeaseEpoch)
+		g.config.Garbage.NoteUpload(part.LeaseEpoch, len(request.Data))
 		chunks, err := g.config.Blobs.PutChunks(ctx, part.LeaseEpoch, [][]byte{request.Data})
 		if err == nil {
 			part.Chunks = chunks[0].Append(nil)

@@ -199,7 +199,7 @@ func (n *Node) startComponents(env environment.Environment, fence *membership.Fe
 		return err
 	}
 	garbage := collector.Start(collector.Config{DropIndexes: dropIndexes, Environment: env, Replica: replica, Shards: shards, Holder: holder, Blobs: blobs, Sequencer: leader, IsLeader: n.isLeader,
-		EraseCopies: n.erasePurgedCopies, AreIndexesErased: indexes.IsErased, ErasurePath: n.getPath(erasureFileName), IsFirstStart: n.member.IsFirstStart})
+		EraseCopies: n.erasePurgedCopies, AreIndexesErased: indexes.IsErased, ErasurePath: n.getPath(erasureFileName), SpillPath: n.getPath("marks.tmp"), IsFirstStart: n.member.IsFirstStart})
 	n.deferClose(garbage.Close)
 	n.collector.Store(garbage)
 

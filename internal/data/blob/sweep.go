@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 	"sync"
 	"time"
@@ -115,7 +116,7 @@ func (h *Holder) handleSweep(ctx context.Context, request *blobpb.SweepRequest) 
 	})
 }
 
-// CompareChunkIDs is the order of the live ids that Client.Sweep takes.
+// CompareChunkIDs is the order of the live ids that Client.SweepAndAudit takes.
 func CompareChunkIDs(a, b object.ChunkID) int {
 	return compareItemIDs(convertChunkID(a), convertChunkID(b))
 }
@@ -131,17 +132,10 @@ func (e *PartialSweepError) Error() string {
 	return fmt.Sprintf("sweep blob group %d on nodes %v: %v", e.GroupID, e.Holders, e.Cause)
 }
 
-// Sweep deletes the chunks below leaseFloor that liveIDs lacks, on every member and joining node of the group. They compact in
-// the background. liveIDs is sorted by CompareChunkIDs. The chunks of heldEpochs, a topology.EpochSet, stay too.
-func (c *Client) Sweep(ctx context.Context, groupID, leaseFloor uint64, liveIDs []object.ChunkID, heldEpochs ...uint64) error {
-	return c.SweepAndAudit(ctx, groupID, leaseFloor, 0, liveIDs, heldEpochs)
-}
-
-// SweepAndAudit is Sweep with liveIDs that also cover the epochs below auditFloor, a Watermarks.CheckedLeaseEpoch.
-func (c *Client) SweepAndAudit(ctx context.Context, groupID, leaseFloor, auditFloor uint64, liveIDs []object.ChunkID, heldEpochs []uint64) error {
-	if !slices.IsSortedFunc(liveIDs, CompareChunkIDs) {
-		return errcode.New(errcode.InvalidArgument, "live ids of blob group %d are not in ascending order", groupID)
-	}
+// SweepAndAudit deletes the chunks below leaseFloor that liveIDs lacks, on every member and joining node of the group. They compact in
+// the background. liveIDs ascends by CompareChunkIDs, and also covers the epochs below auditFloor, a Watermarks.CheckedLeaseEpoch. If it
+// fails, the chunks above the pages that were sent stay. The chunks of heldEpochs, a topology.EpochSet, stay too.
+func (c *Client) SweepAndAudit(ctx context.Context, groupID, leaseFloor, auditFloor uint64, liveIDs iter.Seq2[object.ChunkID, error], heldEpochs []uint64) error {
 	if clusterMap := c.env.View.GetState().Map; groupID < clusterMap.NextBlobGroupId && clusterMap.FindBlobGroup(groupID) == nil {
 		return nil // The group was retired after the cycle began.
 	}
@@ -150,11 +144,33 @@ func (c *Client) SweepAndAudit(ctx context.Context, groupID, leaseFloor, auditFl
 		return err
 	}
 	errs := make([]error, len(holders))
-	var waitGroup sync.WaitGroup
-	for index, holder := range holders {
-		waitGroup.Go(func() { errs[index] = c.sweepHolder(ctx, holder, groupID, leaseFloor, auditFloor, liveIDs, heldEpochs) })
+	var page []object.ChunkID
+	var start itemID
+	sweepPage := func(end itemID) {
+		request := &blobpb.SweepRequest{
+			GroupId: groupID, LeaseFloor: leaseFloor, AuditFloor: auditFloor, HeldEpochs: heldEpochs, Bounds: appendItemIDs(nil, start, end), LiveIds: object.EncodeChunkIDs(page),
+		}
+		var calls sync.WaitGroup
+		for index, holder := range holders {
+			if errs[index] == nil {
+				calls.Go(func() { errs[index] = c.sweepHolder(ctx, holder, request) })
+			}
+		}
+		calls.Wait()
+		start, page = end, page[:0]
 	}
-	waitGroup.Wait()
+	for id, err := range liveIDs {
+		switch {
+		case err != nil:
+			return fmt.Errorf("list the live ids of blob group %d: %w", groupID, err)
+		case len(page) > 0 && CompareChunkIDs(page[len(page)-1], id) > 0:
+			return errcode.New(errcode.InvalidArgument, "live ids of blob group %d are not in ascending order", groupID)
+		case len(page) == sweepPageIDs:
+			sweepPage(convertChunkID(id))
+		}
+		page = append(page, id)
+	}
+	sweepPage(maxItemID)
 	partial := &PartialSweepError{GroupID: groupID, Cause: errors.Join(errs...)}
 	if partial.Cause == nil {
 		return nil
@@ -167,23 +183,12 @@ func (c *Client) SweepAndAudit(ctx context.Context, groupID, leaseFloor, auditFl
 	return partial
 }
 
-func (c *Client) sweepHolder(ctx context.Context, holder, groupID, leaseFloor, auditFloor uint64, liveIDs []object.ChunkID, heldEpochs []uint64) error {
+func (c *Client) sweepHolder(ctx context.Context, holder topology.NodeID, request *blobpb.SweepRequest) error {
 	if c.env.View.GetState().IsDown(holder) {
 		return errcode.New(errcode.Unavailable, "node %d is down", holder)
 	}
-	for start := (itemID{}); start != maxItemID; {
-		page, end := liveIDs, maxItemID
-		if len(liveIDs) > sweepPageIDs {
-			page, end = liveIDs[:sweepPageIDs], convertChunkID(liveIDs[sweepPageIDs])
-		}
-		request := &blobpb.SweepRequest{GroupId: groupID, LeaseFloor: leaseFloor, AuditFloor: auditFloor, HeldEpochs: heldEpochs, Bounds: appendItemIDs(nil, start, end)}
-		request.LiveIds = object.EncodeChunkIDs(page)
-		callContext, cancel := context.WithTimeout(ctx, sweepCallTimeout)
-		_, err := sweepMethod.Call(callContext, c.env.Peers.GetPeer(holder), request)
-		if cancel(); err != nil {
-			return err
-		}
-		start, liveIDs = end, liveIDs[len(page):]
-	}
-	return nil
+	ctx, cancel := context.WithTimeout(ctx, sweepCallTimeout)
+	defer cancel()
+	_, err := sweepMethod.Call(ctx, c.env.Peers.GetPeer(holder), request)
+	return err
 }

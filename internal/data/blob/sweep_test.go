@@ -1,6 +1,10 @@
 package blob
 
 import (
+	"context"
+	"errors"
+	"io"
+	"iter"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -236,5 +240,34 @@ func TestSweepSkipsOnlyARetiredGroup(t *testing.T) {
 		f.SetMap(next)
 		requireNoError(t, f.clients[1].Sweep(t.Context(), 2, 100, nil))
 		requireCode(t, f.clients[1].Sweep(t.Context(), 3, 100, nil), errcode.Unavailable)
+	})
+}
+
+// yieldIDs yields ids, and then err unless that is nil.
+func yieldIDs(ids []object.ChunkID, err error) iter.Seq2[object.ChunkID, error] {
+	return func(yield func(object.ChunkID, error) bool) {
+		if !slices.ContainsFunc(ids, func(id object.ChunkID) bool { return !yield(id, nil) }) && err != nil {
+			yield(object.ChunkID{}, err)
+		}
+	}
+}
+
+// Sweep is SweepAndAudit without an audit.
+func (c *Client) Sweep(ctx context.Context, groupID, leaseFloor uint64, liveIDs []object.ChunkID, heldEpochs ...uint64) error {
+	return c.SweepAndAudit(ctx, groupID, leaseFloor, 0, yieldIDs(liveIDs, nil), heldEpochs)
+}
+
+func TestSweepKeepsTheChunksAfterAFailureOfTheLiveIDs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 3, newGroup(1, 3, 1, 2, 3))
+		dead, live := f.putChunks(1, 1, 5, 100), f.putChunks(1, 3, 5, 100)
+		var ids []object.ChunkID
+		for sequence := range uint64(sweepPageIDs + 1) {
+			ids = append(ids, object.ChunkID{LeaseEpoch: 2, Sequence: sequence})
+		}
+		err := f.clients[1].SweepAndAudit(t.Context(), 1, 100, 0, yieldIDs(ids, io.ErrUnexpectedEOF), nil)
+		if deadCount, liveCount := f.countLocalChunks(2, dead), f.countLocalChunks(2, live); !errors.Is(err, io.ErrUnexpectedEOF) || deadCount != 0 || liveCount != len(live) {
+			t.Errorf("%d dead and %d live chunks remain, and the error is %v", deadCount, liveCount, err)
+		}
 	})
 }

@@ -48,6 +48,8 @@ type Config struct {
 	AreIndexesErased func(purgeTimeMs uint64) bool
 	// ErasurePath is the file with the last purge that the node has erased.
 	ErasurePath string
+	// SpillPath is the name under which the file of a large set of marks is created.
+	SpillPath string
 	// IsFirstStart means that the node has started on an empty disk.
 	IsFirstStart bool
 	// DropIndexes deletes the indexes of the cluster, which then rebuild.
@@ -65,8 +67,10 @@ type Collector struct {
 	cycleCount, failureCount, scannedCount prometheus.Counter
 
 	mutex sync.Mutex
-	// The hints that the leader has not received, as in collectorpb.HintRequest.
-	removalVersion, uploadEpochBound uint64
+	// hints are those that the leader has not received.
+	hints garbageHints
+	// skippedCount counts the replacements that have found the queue full since the last one that entered it.
+	skippedCount int64
 	// uncheckedVersion is 0, or the newest replacement that has found the queue full since uncheckedSince.
 	uncheckedVersion uint64
 	uncheckedSince   time.Time
@@ -115,7 +119,10 @@ func Start(config Config) *Collector {
 }
 
 // Close stops the background work.
-func (c *Collector) Close() { c.tasks.Stop() }
+func (c *Collector) Close() {
+	c.tasks.Stop()
+	c.marks.releaseResults(func(taskKey, markResult) bool { return true })
+}
 
 // DescribeStatus returns the sentences for the cluster's status. A nil Collector is allowed.
 func (c *Collector) DescribeStatus() (problems, notices []string) {
@@ -139,7 +146,7 @@ func (c *Collector) handleHint(_ context.Context, request *collectorpb.HintReque
 	if c.schedule == nil {
 		return nil, errcode.New(errcode.NotLeader, "node %d does not schedule collections", c.config.NodeID)
 	}
-	c.schedule.addHints(request.RemovalVersion, request.UploadEpochBound)
+	c.schedule.addHints(decodeHints(request))
 	return &collectorpb.Empty{}, nil
 }
 
@@ -168,7 +175,9 @@ func (c *Collector) runCycleIfDue(ctx context.Context) {
 	c.schedule.erasures.endCycle(selected, result, c.config.View.GetState())
 	c.mutex.Unlock()
 	if result.err == nil {
-		c.cycleCount.Inc()
+		if c.cycleCount.Inc(); result.maxScannedBytes > maxCheapScanBytes {
+			c.config.Logger.Info("collected chunks", "version", state.Watermarks.Version, "duration", time.Since(now).Round(time.Millisecond), "max_scanned_bytes", result.maxScannedBytes)
+		}
 	} else if ctx.Err() == nil {
 		c.failureCount.Inc()
 		c.config.Logger.Info("a collection of chunks did not finish and will be repeated", "version", state.Watermarks.Version, "error", result.err)

@@ -3,54 +3,14 @@ package collector
 import (
 	"errors"
 	"fmt"
-	"reflect"
 	"testing"
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
-	"github.com/palisade-docs/quire/internal/base/object"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
-	"github.com/palisade-docs/quire/internal/data/collector/collectorpb"
+	"github.com/palisade-docs/quire/internal/storage/disk"
 )
-
-func TestFetchReturnsEachIDOnceAcrossPages(t *testing.T) {
-	marks := markSet{}
-	for groupID, count := range []int{idsPerPage, 0, 7, 2*idsPerPage - 7, 5} {
-		for sequence := range 2 * count {
-			marks.addID(uint64(groupID), object.ChunkID{LeaseEpoch: 3, Sequence: uint64(sequence % count)})
-		}
-		if count > 0 {
-			marks[uint64(groupID)] = sortDistinct(marks[uint64(groupID)])
-		}
-	}
-	var store markStore
-	store.saveResult(taskKey{1, 2}, marks)
-	request := &collectorpb.FetchRequest{CycleId: 1, TaskIndex: 2, GroupIds: []uint64{0, 1, 2, 3, 4}}
-	fetched := markSet{}
-	for isLast := false; !isLast; {
-		response, err := store.handleFetch(t.Context(), request)
-		if err != nil {
-			t.Fatal(err)
-		}
-		for _, group := range response.Groups {
-			ids, err := object.DecodeChunkIDs(group.Ids)
-			if err != nil {
-				t.Fatal(err)
-			}
-			fetched[group.GroupId] = append(fetched[group.GroupId], ids...)
-			request.Offset += uint64(len(ids))
-		}
-		isLast = response.IsLast
-	}
-	if !reflect.DeepEqual(fetched, marks) || request.Offset != 3*idsPerPage+5 {
-		t.Errorf("the %d fetched ids differ from the marked ones", request.Offset)
-	}
-	store.saveResult(taskKey{9, 2}, markSet{})
-	if _, err := store.handleFetch(t.Context(), request); err == nil {
-		t.Error("the marks of a replaced cycle were served")
-	}
-}
 
 func TestScheduleRunsOnlyWhenGarbageMayExist(t *testing.T) {
 	marks, now := &topologypb.Watermarks{Version: 10, ReadFloor: 5}, time.Now()
@@ -68,7 +28,7 @@ func TestScheduleRunsOnlyWhenGarbageMayExist(t *testing.T) {
 		{"new leader", func() { marks.LeaseFloor = 1 }, true, cycleResult{}},
 		{"removals before the election", func() { marks.ReadFloor = 10 }, true, cycleResult{}},
 		{"only moves", func() { marks.Version, marks.ReadFloor, marks.LeaseFloor = 30, 20, 50 }, false, cycleResult{}},
-		{"hints above the floors", func() { s.addHints(25, 60) }, false, cycleResult{}},
+		{"hints above the floors", func() { s.addHints(garbageHints{removalVersion: 25, uploadEpochBound: 60}) }, false, cycleResult{}},
 		{"lease has ended", func() { marks.LeaseFloor = 60 }, true, cycleResult{err: errors.New("failed")}},
 		{"retry", func() {}, true, cycleResult{}},
 		{"pinned removal", func() { marks.ReadFloor, marks.Pins = 25, []*topologypb.Pin{{Id: "a", Version: 24}} }, true, cycleResult{}},
@@ -76,7 +36,7 @@ func TestScheduleRunsOnlyWhenGarbageMayExist(t *testing.T) {
 		{"pin ends", func() { marks.Pins, state.DownNodes = nil, []uint64{1} }, true, cycleResult{missedHolders: []uint64{1}}},
 		{"holder stays down", func() {}, false, cycleResult{}},
 		{"holder returns", func() { state.DownNodes = nil }, true, cycleResult{maxScannedBytes: 90 * meanScanRate}},
-		{"pause after a large scan", func() { s.addHints(1, 0) }, false, cycleResult{}},
+		{"pause after a large scan", func() { s.addHints(garbageHints{removalVersion: 1, removedBytes: 1}) }, false, cycleResult{}},
 		{"pause has ended", func() {}, true, cycleResult{}},
 		{"lost hints", func() { now = now.Add(maxCycleInterval) }, true, cycleResult{}},
 	} {
@@ -120,5 +80,52 @@ func TestCycleTimeoutGrowsUntilACycleFits(t *testing.T) {
 	}
 	if s.cycleTimeout != 4*minCycleTimeout {
 		t.Errorf("after two timeouts the next is %v, expected %v", s.cycleTimeout, 4*minCycleTimeout)
+	}
+}
+
+func TestLargeClusterCollectsAtTwoPercentOfGarbage(t *testing.T) {
+	marks, now := &topologypb.Watermarks{Version: 10, ReadFloor: 10, LeaseFloor: 10}, time.Now()
+	state := &topology.State{Watermarks: marks, Map: topology.NewMap(&topologypb.ClusterMap{Settings: topology.NewDefaultSettings()})}
+	s := newSchedule(state, now)
+	addRemoval := func(byteCount int64) {
+		marks.ReadFloor++
+		s.addHints(decodeHints(garbageHints{removalVersion: marks.ReadFloor, removedBytes: byteCount}.encodeRequest()))
+	}
+	for _, step := range []struct {
+		name   string
+		change func()
+		isDue  bool
+	}{
+		{"new leader", func() {}, true},
+		{"1.5% in many hints", func() {
+			for range 3 * maxThresholdCount {
+				addRemoval(5)
+			}
+		}, false},
+		{"committed upload", func() {
+			s.addHints(garbageHints{uploadEpochBound: 5, uncommittedBytes: 1e6})
+			s.addHints(garbageHints{uploadEpochBound: 6, uncommittedBytes: -1e6})
+		}, false},
+		{"abandoned upload within its lease", func() { s.addHints(garbageHints{uploadEpochBound: 11, uncommittedBytes: 5000}) }, false},
+		{"lease has ended", func() { marks.LeaseFloor++ }, true},
+		{"small removal", func() { addRemoval(1) }, false},
+		{"full disk", func() { state.FullNodes = map[topology.NodeID]disk.SpaceLevel{1: disk.SpaceExhausted} }, true},
+		{"full disk without a hint", func() {}, false},
+		{"pending purge", func() { addRemoval(0); state.FullNodes, s.erasures.lastPurgeTimeMs = nil, 1 }, true},
+		{"erased purge", func() { addRemoval(0); s.erasures.erasedTimeMs = 1 }, false},
+		{"hint without an estimate", func() { s.addHints(decodeHints(garbageHints{uploadEpochBound: 1, isRequired: true}.encodeRequest())) }, true},
+		{"pinned removal", func() { addRemoval(20_000); marks.Pins = []*topologypb.Pin{{Version: 1}} }, true},
+		{"pin advances", func() { addRemoval(1); marks.Pins = []*topologypb.Pin{{Version: 2}} }, true},
+		{"pin advances again", func() { addRemoval(1); marks.Pins = []*topologypb.Pin{{Version: 3}} }, false},
+		{"maximum interval", func() { now = now.Add(maxCycleInterval) }, true},
+	} {
+		now = now.Add(maxPause)
+		if step.change(); s.isDue(state, now) != step.isDue {
+			t.Fatalf("%s: a cycle is due: %t, expected %t", step.name, !step.isDue, step.isDue)
+		}
+		if step.isDue {
+			s.beginCycle(state)
+			s.endCycle(state, cycleResult{maxScannedBytes: maxCheapScanBytes + 1, referencedBytes: 1e6}, now)
+		}
 	}
 }

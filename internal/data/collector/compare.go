@@ -139,7 +139,7 @@ func (c *cycle) repairDifferences(ctx context.Context) {
 
 // handleReseed refuses a request about the scan of an earlier process or cycle.
 func (c *Collector) handleReseed(_ context.Context, request *collectorpb.ReseedRequest) (*collectorpb.Empty, error) {
-	if _, err := c.marks.getResult(taskKey{request.CycleId, request.TaskIndex}); err != nil {
+	if err := c.marks.checkResult(taskKey{request.CycleId, request.TaskIndex}); err != nil {
 		return nil, err
 	}
 	c.tasks.Start(func(ctx context.Context) {

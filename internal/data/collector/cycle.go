@@ -57,6 +57,8 @@ type cycleResult struct {
 	missedHolders []topology.NodeID
 	// maxScannedBytes is the work of the largest mark task.
 	maxScannedBytes uint64
+	// referencedBytes is the sum of MarkResponse.ReferencedBytes, which counts each reference once for each replica.
+	referencedBytes uint64
 	// difference is empty, or describes replicas whose keys differ, or did in an earlier cycle. The cycle then has no sweep.
 	difference string
 }
@@ -168,6 +170,7 @@ func (c *cycle) markShards(ctx context.Context) error {
 				c.digests.addResponse(task, compared[id], response)
 				c.records[id] = decodeDifferenceRecord(response.DifferenceRecord)
 				c.idCount += response.IdCount
+				c.result.referencedBytes += response.ReferencedBytes
 				c.result.maxScannedBytes = max(c.result.maxScannedBytes, response.ScannedBytes)
 			})
 		}

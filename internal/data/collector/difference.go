@@ -139,7 +139,7 @@ func (c *cycle) getTaskIndex(id topology.NodeID) uint32 {
 
 // handleRecordDifference refuses a request about the scan of an earlier process or cycle.
 func (c *Collector) handleRecordDifference(_ context.Context, request *collectorpb.RecordDifferenceRequest) (*collectorpb.Empty, error) {
-	if _, err := c.marks.getResult(taskKey{request.CycleId, request.TaskIndex}); err != nil {
+	if err := c.marks.checkResult(taskKey{request.CycleId, request.TaskIndex}); err != nil {
 		return nil, err
 	}
 	c.config.Replica.UpdateDifferenceRecord(func(next *shard.DifferenceRecord) { *next = decodeDifferenceRecord(request.Record) })

@@ -1,8 +1,8 @@
 // Package collector deletes the chunks that no readable version references.
 //
-// The leader runs one cycle at a time (cycle.go), when hints from the gateways say that there may be
+// The leader runs one cycle at a time (cycle.go), when hints from the gateways say that there is enough
 // garbage (hints.go, schedule.go). Every reachable replica of each shard marks the chunks that it references
-// (marks.go). Then each blob group's marks are gathered on one node, which sweeps the group's holders
+// (marks.go, markset.go). Then each blob group's marks are gathered on one node, which sweeps the group's holders
 // (sweep.go). The leader handles no chunk id, and stores nothing. After a purge, each node also rewrites its files that have
 // garbage (erasure.go), finally once the leader has found that purge released everywhere (barrier.go). The scans also show replicas whose keys differ (compare.go).
 //
@@ -16,5 +16,5 @@
 //   - A group is swept only with the complete marks of ranges that cover the key space.
 //   - A chunk stays if any replica marks it. Unless a shard has one replica, at least two have scanned each of its keys,
 //     so a replica that wrongly lacks a descriptor deletes nothing.
-//   - Hints decide when a cycle runs, never what it deletes.
+//   - Hints and their estimates decide when a cycle runs, never what it deletes.
 package collector

@@ -2,16 +2,14 @@ package collector
 
 import (
 	"context"
-	"maps"
-	"slices"
 	"sync"
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/object"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
-	"github.com/palisade-docs/quire/internal/data/blob"
 	"github.com/palisade-docs/quire/internal/data/collector/collectorpb"
+	"github.com/palisade-docs/quire/internal/storage/disk"
 )
 
 const (
@@ -20,27 +18,7 @@ const (
 	// maxScanStall is the duration of a disk stall after which a scan fails.
 	maxScanStall = 10 * time.Second
 	idsPerPage   = 1 << 16
-	// minDeduplicatedCount is the length from which a list of ids is deduplicated before it grows.
-	minDeduplicatedCount = 1024
 )
-
-// markSet lists chunk ids by blob group.
-type markSet map[uint64][]object.ChunkID
-
-// addID keeps memory proportional to the distinct ids, however often objects were copied or moved.
-func (m markSet) addID(groupID uint64, id object.ChunkID) {
-	ids := m[groupID]
-	if len(ids) == cap(ids) && len(ids) >= minDeduplicatedCount {
-		ids = sortDistinct(ids)
-		ids = slices.Grow(ids, len(ids)/2)
-	}
-	m[groupID] = append(ids, id)
-}
-
-func sortDistinct(ids []object.ChunkID) []object.ChunkID {
-	slices.SortFunc(ids, blob.CompareChunkIDs)
-	return slices.Compact(ids)
-}
 
 type taskKey struct {
 	cycleID uint64
@@ -48,7 +26,7 @@ type taskKey struct {
 }
 
 type markResult struct {
-	marks  markSet
+	marks  *markSet
 	expiry time.Time
 }
 
@@ -58,61 +36,97 @@ type markStore struct {
 	results map[taskKey]markResult
 }
 
-// saveResult drops the results of other cycles, which then fail.
-func (s *markStore) saveResult(key taskKey, marks markSet) {
+// saveResult adds a reference to marks. It drops the results of other cycles, which then fail.
+func (s *markStore) saveResult(key taskKey, marks *markSet) {
+	s.releaseResults(func(other taskKey, _ markResult) bool { return other.cycleID != key.cycleID || other == key })
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.results == nil {
 		s.results = map[taskKey]markResult{}
 	}
-	maps.DeleteFunc(s.results, func(other taskKey, _ markResult) bool { return other.cycleID != key.cycleID })
+	marks.referenceCount.Add(1)
 	s.results[key] = markResult{marks: marks, expiry: time.Now().Add(maxCycleTimeout)}
 }
 
-func (s *markStore) releaseCycle(cycleID uint64) {
+func (s *markStore) releaseResults(isReleased func(taskKey, markResult) bool) {
+	var released []*markSet
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	maps.DeleteFunc(s.results, func(key taskKey, _ markResult) bool { return key.cycleID == cycleID })
+	for key, result := range s.results {
+		if isReleased(key, result) {
+			released = append(released, result.marks)
+			delete(s.results, key)
+		}
+	}
+	s.mutex.Unlock()
+	for _, marks := range released {
+		marks.releaseReference()
+	}
+}
+
+func (s *markStore) releaseCycle(cycleID uint64) {
+	s.releaseResults(func(key taskKey, _ markResult) bool { return key.cycleID == cycleID })
 }
 
 func (s *markStore) releaseExpired() {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	maps.DeleteFunc(s.results, func(_ taskKey, result markResult) bool { return time.Now().After(result.expiry) })
+	s.releaseResults(func(_ taskKey, result markResult) bool { return time.Now().After(result.expiry) })
 }
 
-func (s *markStore) getResult(key taskKey) (markResult, error) {
+// acquireMarks adds a reference to the result of a task.
+func (s *markStore) acquireMarks(key taskKey) (*markSet, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	result, exists := s.results[key]
 	if !exists {
-		return result, errcode.New(errcode.Unavailable, "the node has no marks of task %d of cycle %x", key.index, key.cycleID)
+		return nil, errcode.New(errcode.Unavailable, "the node has no marks of task %d of cycle %x", key.index, key.cycleID)
 	}
-	return result, nil
+	result.marks.referenceCount.Add(1)
+	return result.marks, nil
 }
 
-// handleFetch returns one page of the ids of the requested groups, in the order of the request.
+// checkResult returns an error unless the store has the result of a task.
+func (s *markStore) checkResult(key taskKey) error {
+	marks, err := s.acquireMarks(key)
+	if err == nil {
+		marks.releaseReference()
+	}
+	return err
+}
+
+// handleFetch returns one page of whole blocks of the requested groups, in the order of the request. An id may be in several blocks.
 func (s *markStore) handleFetch(_ context.Context, request *collectorpb.FetchRequest) (*collectorpb.FetchResponse, error) {
-	result, err := s.getResult(taskKey{request.CycleId, request.TaskIndex})
+	marks, err := s.acquireMarks(taskKey{request.CycleId, request.TaskIndex})
 	if err != nil {
 		return nil, err
 	}
-	response := &collectorpb.FetchResponse{}
-	offset, capacity := request.Offset, idsPerPage
+	defer marks.releaseReference()
+	response, position := &collectorpb.FetchResponse{}, uint64(0)
 	for _, groupID := range request.GroupIds {
-		ids := result.marks[groupID]
-		skippedCount := min(offset, uint64(len(ids)))
-		if ids, offset = ids[skippedCount:], offset-skippedCount; len(ids) == 0 {
-			continue
-		}
-		ids = ids[:min(len(ids), capacity)]
-		response.Groups = append(response.Groups, &collectorpb.GroupMarks{GroupId: groupID, Ids: object.EncodeChunkIDs(ids)})
-		if capacity -= len(ids); capacity == 0 {
-			return response, nil
+		for _, run := range marks.runs[groupID] {
+			for _, block := range run {
+				if position >= request.Offset+idsPerPage {
+					return response, nil
+				}
+				if position += uint64(block.idCount); position <= request.Offset {
+					continue
+				}
+				encoded, err := marks.readBlock(block)
+				if err != nil {
+					return nil, err
+				}
+				response.Groups = append(response.Groups, &collectorpb.GroupMarks{GroupId: groupID, Ids: encoded})
+			}
 		}
 	}
 	response.IsLast = true
 	return response, nil
+}
+
+func (c *Collector) newMarkSet() *markSet {
+	fileSystem := c.config.FS
+	if c.config.Disk != nil {
+		fileSystem = disk.DisposableFS{Guard: c.config.Disk}
+	}
+	return newMarkSet(spillConfig{fileSystem, c.config.SpillPath, int(c.config.GetMemoryBytes() / markMemoryDivisor / markBytes), c.config.Logger})
 }
 
 func (c *Collector) handleMark(ctx context.Context, request *collectorpb.MarkRequest) (*collectorpb.MarkResponse, error) {
@@ -155,7 +169,8 @@ func (c *Collector) markRanges(ctx context.Context, request *collectorpb.MarkReq
 	if err := c.waitForWatermarks(ctx, request.LogIndex); err != nil {
 		return nil, err
 	}
-	marks, response := markSet{}, &collectorpb.MarkResponse{}
+	marks, response := c.newMarkSet(), &collectorpb.MarkResponse{}
+	defer marks.releaseReference()
 	var descriptor object.Descriptor
 	digester := newKeyDigester(request.ComparedParts)
 	for _, keyRange := range topology.DecodeRangeSet(request.Ranges) {
@@ -164,7 +179,7 @@ func (c *Collector) markRanges(ctx context.Context, request *collectorpb.MarkReq
 			response.ScannedBytes += uint64(len(encoded))
 			err := descriptor.Decode(encoded)
 			for _, chunk := range descriptor.Chunks {
-				if chunk.ID.LeaseEpoch < request.LeaseFloor {
+				if response.ReferencedBytes += uint64(chunk.Size); chunk.ID.LeaseEpoch < request.LeaseFloor {
 					marks.addID(chunk.GroupID, chunk.ID)
 				}
 			}
@@ -180,10 +195,8 @@ func (c *Collector) markRanges(ctx context.Context, request *collectorpb.MarkReq
 	if len(response.MissedRanges) == 0 {
 		response.Digests = digester.digests
 	}
-	for groupID, ids := range marks {
-		marks[groupID] = sortDistinct(ids)
-		response.IdCount += uint64(len(marks[groupID]))
-	}
+	marks.finishWriting()
+	response.IdCount = marks.idCount
 	// The result of an abandoned scan would displace those of a later cycle.
 	if err := ctx.Err(); err != nil {
 		return nil, err

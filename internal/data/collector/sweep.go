@@ -26,15 +26,16 @@ func (c *Collector) handleSweep(ctx context.Context, request *collectorpb.SweepR
 	if len(request.Tasks) == 0 {
 		return nil, errcode.New(errcode.InvalidArgument, "the sweep of cycle %x names no mark task", request.CycleId)
 	}
-	var mutex sync.Mutex
-	live := markSet{}
+	// A spill writes the file, so the lock of live is a channel.
+	live, lock := c.newMarkSet(), make(chan struct{}, 1)
+	defer live.releaseReference()
 	fetchers, fetchContext := errgroup.WithContext(ctx)
 	fetchers.SetLimit(maxParallelCalls)
 	for _, task := range request.Tasks {
 		fetchers.Go(func() error {
 			return c.fetchMarks(fetchContext, request, task, func(groupID uint64, ids []object.ChunkID) {
-				mutex.Lock()
-				defer mutex.Unlock()
+				lock <- struct{}{}
+				defer func() { <-lock }()
 				for _, id := range ids {
 					live.addID(groupID, id)
 				}
@@ -44,13 +45,15 @@ func (c *Collector) handleSweep(ctx context.Context, request *collectorpb.SweepR
 	if err := fetchers.Wait(); err != nil {
 		return nil, err
 	}
+	live.finishWriting()
 
+	var mutex sync.Mutex
 	response := &collectorpb.SweepResponse{}
 	var sweepers errgroup.Group
 	sweepers.SetLimit(maxParallelCalls)
 	for _, groupID := range request.GroupIds {
 		sweepers.Go(func() error {
-			err := c.config.Blobs.SweepAndAudit(ctx, groupID, request.LeaseFloor, request.AuditFloor, sortDistinct(live[groupID]), request.HeldEpochs)
+			err := c.config.Blobs.SweepAndAudit(ctx, groupID, request.LeaseFloor, request.AuditFloor, live.mergeIDs(groupID), request.HeldEpochs)
 			partial, isPartial := errors.AsType[*blob.PartialSweepError](err)
 			if !isPartial {
 				return err

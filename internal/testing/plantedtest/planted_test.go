@@ -340,6 +340,16 @@ var defects = []defect{
 		"testing/disktest", "TestCollectionDuringUpload", `no successful (final )?read`,
 	},
 	{
+		"trust_spilled_marks",
+		"data/collector/markset.go", "checksum != block.checksum {", "checksum == 0 {",
+		"data/collector", "TestDamagedSpillFile", `damaged marks were served`,
+	},
+	{
+		"sweep_after_failed_merge",
+		"data/blob/sweep.go", `return fmt.Errorf("list the live ids of blob group %d: %w", groupID, err)`, "continue",
+		"data/blob", "TestSweepKeepsTheChunksAfterAFailureOfTheLiveIDs", `0 live chunks remain`,
+	},
+	{
 		"sweep_after_incomplete_scan",
 		"data/collector/cycle.go", "return errors.Join(err, lastErr)", "_ = errors.Join(err, lastErr)\nreturn nil",
 		"testing/disktest", "TestCollectionWithShardUnreachable", `until cycles have failed|were swept while`,

@@ -29,8 +29,10 @@ type HintRequest struct {
 	RemovalVersion uint64 `protobuf:"varint,1,opt,name=removal_version,json=removalVersion,proto3" json:"removal_version,omitempty"`
 	// A chunk with a lease epoch below this one was written, and may never be committed.
 	UploadEpochBound uint64 `protobuf:"varint,2,opt,name=upload_epoch_bound,json=uploadEpochBound,proto3" json:"upload_epoch_bound,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Absent if the hints need a cycle whatever their size, and from releases through 0.6.0.
+	Estimate      *GarbageEstimate `protobuf:"bytes,3,opt,name=estimate,proto3" json:"estimate,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *HintRequest) Reset() {
@@ -77,6 +79,67 @@ func (x *HintRequest) GetUploadEpochBound() uint64 {
 	return 0
 }
 
+func (x *HintRequest) GetEstimate() *GarbageEstimate {
+	if x != nil {
+		return x.Estimate
+	}
+	return nil
+}
+
+// GarbageEstimate has the bytes of the chunks that a HintRequest stands for.
+type GarbageEstimate struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	RemovedBytes int64                  `protobuf:"zigzag64,1,opt,name=removed_bytes,json=removedBytes,proto3" json:"removed_bytes,omitempty"`
+	// Those that the node wrote, minus those that it committed.
+	UncommittedBytes int64 `protobuf:"zigzag64,2,opt,name=uncommitted_bytes,json=uncommittedBytes,proto3" json:"uncommitted_bytes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *GarbageEstimate) Reset() {
+	*x = GarbageEstimate{}
+	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GarbageEstimate) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GarbageEstimate) ProtoMessage() {}
+
+func (x *GarbageEstimate) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GarbageEstimate.ProtoReflect.Descriptor instead.
+func (*GarbageEstimate) Descriptor() ([]byte, []int) {
+	return file_internal_data_collector_collectorpb_collector_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *GarbageEstimate) GetRemovedBytes() int64 {
+	if x != nil {
+		return x.RemovedBytes
+	}
+	return 0
+}
+
+func (x *GarbageEstimate) GetUncommittedBytes() int64 {
+	if x != nil {
+		return x.UncommittedBytes
+	}
+	return 0
+}
+
 // MarkRequest scans key ranges, and keeps the ids of the chunks that they reference.
 type MarkRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
@@ -95,7 +158,7 @@ type MarkRequest struct {
 
 func (x *MarkRequest) Reset() {
 	*x = MarkRequest{}
-	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[1]
+	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -107,7 +170,7 @@ func (x *MarkRequest) String() string {
 func (*MarkRequest) ProtoMessage() {}
 
 func (x *MarkRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[1]
+	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -120,7 +183,7 @@ func (x *MarkRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkRequest.ProtoReflect.Descriptor instead.
 func (*MarkRequest) Descriptor() ([]byte, []int) {
-	return file_internal_data_collector_collectorpb_collector_proto_rawDescGZIP(), []int{1}
+	return file_internal_data_collector_collectorpb_collector_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *MarkRequest) GetCycleId() uint64 {
@@ -181,7 +244,7 @@ type ComparedPart struct {
 
 func (x *ComparedPart) Reset() {
 	*x = ComparedPart{}
-	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[2]
+	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -193,7 +256,7 @@ func (x *ComparedPart) String() string {
 func (*ComparedPart) ProtoMessage() {}
 
 func (x *ComparedPart) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[2]
+	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -206,7 +269,7 @@ func (x *ComparedPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ComparedPart.ProtoReflect.Descriptor instead.
 func (*ComparedPart) Descriptor() ([]byte, []int) {
-	return file_internal_data_collector_collectorpb_collector_proto_rawDescGZIP(), []int{2}
+	return file_internal_data_collector_collectorpb_collector_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ComparedPart) GetRanges() []*topologypb.KeyRange {
@@ -228,7 +291,7 @@ type KeyDigest struct {
 
 func (x *KeyDigest) Reset() {
 	*x = KeyDigest{}
-	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[3]
+	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -240,7 +303,7 @@ func (x *KeyDigest) String() string {
 func (*KeyDigest) ProtoMessage() {}
 
 func (x *KeyDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[3]
+	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -253,7 +316,7 @@ func (x *KeyDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyDigest.ProtoReflect.Descriptor instead.
 func (*KeyDigest) Descriptor() ([]byte, []int) {
-	return file_internal_data_collector_collectorpb_collector_proto_rawDescGZIP(), []int{3}
+	return file_internal_data_collector_collectorpb_collector_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *KeyDigest) GetKeyCount() uint64 {
@@ -280,13 +343,15 @@ type MarkResponse struct {
 	Digests []*KeyDigest `protobuf:"bytes,4,rep,name=digests,proto3" json:"digests,omitempty"`
 	// Absent if it is empty, and from releases through 0.5.0.
 	DifferenceRecord *DifferenceRecord `protobuf:"bytes,5,opt,name=difference_record,json=differenceRecord,proto3" json:"difference_record,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The sum of the sizes of all scanned chunk references.
+	ReferencedBytes uint64 `protobuf:"varint,6,opt,name=referenced_bytes,json=referencedBytes,proto3" json:"referenced_bytes,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *MarkResponse) Reset() {
 	*x = MarkResponse{}
-	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[4]
+	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -298,7 +363,7 @@ func (x *MarkResponse) String() string {
 func (*MarkResponse) ProtoMessage() {}
 
 func (x *MarkResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[4]
+	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -311,7 +376,7 @@ func (x *MarkResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkResponse.ProtoReflect.Descriptor instead.
 func (*MarkResponse) Descriptor() ([]byte, []int) {
-	return file_internal_data_collector_collectorpb_collector_proto_rawDescGZIP(), []int{4}
+	return file_internal_data_collector_collectorpb_collector_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *MarkResponse) GetIdCount() uint64 {
@@ -349,6 +414,13 @@ func (x *MarkResponse) GetDifferenceRecord() *DifferenceRecord {
 	return nil
 }
 
+func (x *MarkResponse) GetReferencedBytes() uint64 {
+	if x != nil {
+		return x.ReferencedBytes
+	}
+	return 0
+}
+
 // DifferenceRecord is a shard.DifferenceRecord.
 type DifferenceRecord struct {
 	state            protoimpl.MessageState `protogen:"open.v1"`
@@ -361,7 +433,7 @@ type DifferenceRecord struct {
 
 func (x *DifferenceRecord) Reset() {
 	*x = DifferenceRecord{}
-	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[5]
+	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -373,7 +445,7 @@ func (x *DifferenceRecord) String() string {
 func (*DifferenceRecord) ProtoMessage() {}
 
 func (x *DifferenceRecord) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[5]
+	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -386,7 +458,7 @@ func (x *DifferenceRecord) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DifferenceRecord.ProtoReflect.Descriptor instead.
 func (*DifferenceRecord) Descriptor() ([]byte, []int) {
-	return file_internal_data_collector_collectorpb_collector_proto_rawDescGZIP(), []int{5}
+	return file_internal_data_collector_collectorpb_collector_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *DifferenceRecord) GetDifferingRanges() []*topologypb.KeyRange {
@@ -422,7 +494,7 @@ type RecordDifferenceRequest struct {
 
 func (x *RecordDifferenceRequest) Reset() {
 	*x = RecordDifferenceRequest{}
-	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[6]
+	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -434,7 +506,7 @@ func (x *RecordDifferenceRequest) String() string {
 func (*RecordDifferenceRequest) ProtoMessage() {}
 
 func (x *RecordDifferenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[6]
+	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -447,7 +519,7 @@ func (x *RecordDifferenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecordDifferenceRequest.ProtoReflect.Descriptor instead.
 func (*RecordDifferenceRequest) Descriptor() ([]byte, []int) {
-	return file_internal_data_collector_collectorpb_collector_proto_rawDescGZIP(), []int{6}
+	return file_internal_data_collector_collectorpb_collector_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RecordDifferenceRequest) GetCycleId() uint64 {
@@ -482,7 +554,7 @@ type MarkTask struct {
 
 func (x *MarkTask) Reset() {
 	*x = MarkTask{}
-	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[7]
+	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -494,7 +566,7 @@ func (x *MarkTask) String() string {
 func (*MarkTask) ProtoMessage() {}
 
 func (x *MarkTask) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[7]
+	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -507,7 +579,7 @@ func (x *MarkTask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkTask.ProtoReflect.Descriptor instead.
 func (*MarkTask) Descriptor() ([]byte, []int) {
-	return file_internal_data_collector_collectorpb_collector_proto_rawDescGZIP(), []int{7}
+	return file_internal_data_collector_collectorpb_collector_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *MarkTask) GetNodeId() uint64 {
@@ -542,7 +614,7 @@ type SweepRequest struct {
 
 func (x *SweepRequest) Reset() {
 	*x = SweepRequest{}
-	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[8]
+	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -554,7 +626,7 @@ func (x *SweepRequest) String() string {
 func (*SweepRequest) ProtoMessage() {}
 
 func (x *SweepRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[8]
+	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -567,7 +639,7 @@ func (x *SweepRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SweepRequest.ProtoReflect.Descriptor instead.
 func (*SweepRequest) Descriptor() ([]byte, []int) {
-	return file_internal_data_collector_collectorpb_collector_proto_rawDescGZIP(), []int{8}
+	return file_internal_data_collector_collectorpb_collector_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SweepRequest) GetCycleId() uint64 {
@@ -622,7 +694,7 @@ type SweepResponse struct {
 
 func (x *SweepResponse) Reset() {
 	*x = SweepResponse{}
-	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[9]
+	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -634,7 +706,7 @@ func (x *SweepResponse) String() string {
 func (*SweepResponse) ProtoMessage() {}
 
 func (x *SweepResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[9]
+	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -647,7 +719,7 @@ func (x *SweepResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SweepResponse.ProtoReflect.Descriptor instead.
 func (*SweepResponse) Descriptor() ([]byte, []int) {
-	return file_internal_data_collector_collectorpb_collector_proto_rawDescGZIP(), []int{9}
+	return file_internal_data_collector_collectorpb_collector_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SweepResponse) GetMissedHolders() []uint64 {
@@ -670,7 +742,7 @@ type FetchRequest struct {
 
 func (x *FetchRequest) Reset() {
 	*x = FetchRequest{}
-	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[10]
+	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -682,7 +754,7 @@ func (x *FetchRequest) String() string {
 func (*FetchRequest) ProtoMessage() {}
 
 func (x *FetchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[10]
+	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -695,7 +767,7 @@ func (x *FetchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchRequest.ProtoReflect.Descriptor instead.
 func (*FetchRequest) Descriptor() ([]byte, []int) {
-	return file_internal_data_collector_collectorpb_collector_proto_rawDescGZIP(), []int{10}
+	return file_internal_data_collector_collectorpb_collector_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *FetchRequest) GetCycleId() uint64 {
@@ -737,7 +809,7 @@ type GroupMarks struct {
 
 func (x *GroupMarks) Reset() {
 	*x = GroupMarks{}
-	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[11]
+	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -749,7 +821,7 @@ func (x *GroupMarks) String() string {
 func (*GroupMarks) ProtoMessage() {}
 
 func (x *GroupMarks) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[11]
+	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -762,7 +834,7 @@ func (x *GroupMarks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupMarks.ProtoReflect.Descriptor instead.
 func (*GroupMarks) Descriptor() ([]byte, []int) {
-	return file_internal_data_collector_collectorpb_collector_proto_rawDescGZIP(), []int{11}
+	return file_internal_data_collector_collectorpb_collector_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GroupMarks) GetGroupId() uint64 {
@@ -789,7 +861,7 @@ type FetchResponse struct {
 
 func (x *FetchResponse) Reset() {
 	*x = FetchResponse{}
-	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[12]
+	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -801,7 +873,7 @@ func (x *FetchResponse) String() string {
 func (*FetchResponse) ProtoMessage() {}
 
 func (x *FetchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[12]
+	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -814,7 +886,7 @@ func (x *FetchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FetchResponse.ProtoReflect.Descriptor instead.
 func (*FetchResponse) Descriptor() ([]byte, []int) {
-	return file_internal_data_collector_collectorpb_collector_proto_rawDescGZIP(), []int{12}
+	return file_internal_data_collector_collectorpb_collector_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *FetchResponse) GetGroups() []*GroupMarks {
@@ -842,7 +914,7 @@ type ReseedRequest struct {
 
 func (x *ReseedRequest) Reset() {
 	*x = ReseedRequest{}
-	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[13]
+	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -854,7 +926,7 @@ func (x *ReseedRequest) String() string {
 func (*ReseedRequest) ProtoMessage() {}
 
 func (x *ReseedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[13]
+	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -867,7 +939,7 @@ func (x *ReseedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReseedRequest.ProtoReflect.Descriptor instead.
 func (*ReseedRequest) Descriptor() ([]byte, []int) {
-	return file_internal_data_collector_collectorpb_collector_proto_rawDescGZIP(), []int{13}
+	return file_internal_data_collector_collectorpb_collector_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReseedRequest) GetCycleId() uint64 {
@@ -893,7 +965,7 @@ type ReleaseRequest struct {
 
 func (x *ReleaseRequest) Reset() {
 	*x = ReleaseRequest{}
-	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[14]
+	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -905,7 +977,7 @@ func (x *ReleaseRequest) String() string {
 func (*ReleaseRequest) ProtoMessage() {}
 
 func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[14]
+	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -918,7 +990,7 @@ func (x *ReleaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseRequest) Descriptor() ([]byte, []int) {
-	return file_internal_data_collector_collectorpb_collector_proto_rawDescGZIP(), []int{14}
+	return file_internal_data_collector_collectorpb_collector_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReleaseRequest) GetCycleId() uint64 {
@@ -936,7 +1008,7 @@ type Empty struct {
 
 func (x *Empty) Reset() {
 	*x = Empty{}
-	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[15]
+	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -948,7 +1020,7 @@ func (x *Empty) String() string {
 func (*Empty) ProtoMessage() {}
 
 func (x *Empty) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[15]
+	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -961,7 +1033,7 @@ func (x *Empty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Empty.ProtoReflect.Descriptor instead.
 func (*Empty) Descriptor() ([]byte, []int) {
-	return file_internal_data_collector_collectorpb_collector_proto_rawDescGZIP(), []int{15}
+	return file_internal_data_collector_collectorpb_collector_proto_rawDescGZIP(), []int{16}
 }
 
 // ErasureRequest is the leader's poll of one member. All times are commit times of purges, and cover the earlier ones.
@@ -981,7 +1053,7 @@ type ErasureRequest struct {
 
 func (x *ErasureRequest) Reset() {
 	*x = ErasureRequest{}
-	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[16]
+	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -993,7 +1065,7 @@ func (x *ErasureRequest) String() string {
 func (*ErasureRequest) ProtoMessage() {}
 
 func (x *ErasureRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[16]
+	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1006,7 +1078,7 @@ func (x *ErasureRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ErasureRequest.ProtoReflect.Descriptor instead.
 func (*ErasureRequest) Descriptor() ([]byte, []int) {
-	return file_internal_data_collector_collectorpb_collector_proto_rawDescGZIP(), []int{16}
+	return file_internal_data_collector_collectorpb_collector_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ErasureRequest) GetPurgeTimeMs() uint64 {
@@ -1061,7 +1133,7 @@ type ErasureResponse struct {
 
 func (x *ErasureResponse) Reset() {
 	*x = ErasureResponse{}
-	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[17]
+	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1073,7 +1145,7 @@ func (x *ErasureResponse) String() string {
 func (*ErasureResponse) ProtoMessage() {}
 
 func (x *ErasureResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[17]
+	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1086,7 +1158,7 @@ func (x *ErasureResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ErasureResponse.ProtoReflect.Descriptor instead.
 func (*ErasureResponse) Descriptor() ([]byte, []int) {
-	return file_internal_data_collector_collectorpb_collector_proto_rawDescGZIP(), []int{17}
+	return file_internal_data_collector_collectorpb_collector_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ErasureResponse) GetIncarnation() uint64 {
@@ -1144,7 +1216,7 @@ type ErasureStatus struct {
 
 func (x *ErasureStatus) Reset() {
 	*x = ErasureStatus{}
-	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[18]
+	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1156,7 +1228,7 @@ func (x *ErasureStatus) String() string {
 func (*ErasureStatus) ProtoMessage() {}
 
 func (x *ErasureStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[18]
+	mi := &file_internal_data_collector_collectorpb_collector_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1169,7 +1241,7 @@ func (x *ErasureStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ErasureStatus.ProtoReflect.Descriptor instead.
 func (*ErasureStatus) Descriptor() ([]byte, []int) {
-	return file_internal_data_collector_collectorpb_collector_proto_rawDescGZIP(), []int{18}
+	return file_internal_data_collector_collectorpb_collector_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ErasureStatus) GetErasedTimeMs() uint64 {
@@ -1190,10 +1262,14 @@ var File_internal_data_collector_collectorpb_collector_proto protoreflect.FileDe
 
 const file_internal_data_collector_collectorpb_collector_proto_rawDesc = "" +
 	"\n" +
-	"3internal/data/collector/collectorpb/collector.proto\x12\x18quire.internal.collector\x1a3internal/cluster/topology/topologypb/topology.proto\"d\n" +
+	"3internal/data/collector/collectorpb/collector.proto\x12\x18quire.internal.collector\x1a3internal/cluster/topology/topologypb/topology.proto\"\xab\x01\n" +
 	"\vHintRequest\x12'\n" +
 	"\x0fremoval_version\x18\x01 \x01(\x04R\x0eremovalVersion\x12,\n" +
-	"\x12upload_epoch_bound\x18\x02 \x01(\x04R\x10uploadEpochBound\"\xa9\x02\n" +
+	"\x12upload_epoch_bound\x18\x02 \x01(\x04R\x10uploadEpochBound\x12E\n" +
+	"\bestimate\x18\x03 \x01(\v2).quire.internal.collector.GarbageEstimateR\bestimate\"c\n" +
+	"\x0fGarbageEstimate\x12#\n" +
+	"\rremoved_bytes\x18\x01 \x01(\x12R\fremovedBytes\x12+\n" +
+	"\x11uncommitted_bytes\x18\x02 \x01(\x12R\x10uncommittedBytes\"\xa9\x02\n" +
 	"\vMarkRequest\x12\x19\n" +
 	"\bcycle_id\x18\x01 \x01(\x06R\acycleId\x12\x1d\n" +
 	"\n" +
@@ -1208,13 +1284,14 @@ const file_internal_data_collector_collectorpb_collector_proto_rawDesc = "" +
 	"\x06ranges\x18\x01 \x03(\v2!.quire.internal.topology.KeyRangeR\x06ranges\"C\n" +
 	"\tKeyDigest\x12\x1b\n" +
 	"\tkey_count\x18\x01 \x01(\x04R\bkeyCount\x12\x19\n" +
-	"\bhash_sum\x18\x02 \x01(\x06R\ahashSum\"\xae\x02\n" +
+	"\bhash_sum\x18\x02 \x01(\x06R\ahashSum\"\xd9\x02\n" +
 	"\fMarkResponse\x12\x19\n" +
 	"\bid_count\x18\x01 \x01(\x04R\aidCount\x12#\n" +
 	"\rscanned_bytes\x18\x02 \x01(\x04R\fscannedBytes\x12F\n" +
 	"\rmissed_ranges\x18\x03 \x03(\v2!.quire.internal.topology.KeyRangeR\fmissedRanges\x12=\n" +
 	"\adigests\x18\x04 \x03(\v2#.quire.internal.collector.KeyDigestR\adigests\x12W\n" +
-	"\x11difference_record\x18\x05 \x01(\v2*.quire.internal.collector.DifferenceRecordR\x10differenceRecord\"\xfa\x01\n" +
+	"\x11difference_record\x18\x05 \x01(\v2*.quire.internal.collector.DifferenceRecordR\x10differenceRecord\x12)\n" +
+	"\x10referenced_bytes\x18\x06 \x01(\x04R\x0freferencedBytes\"\xfa\x01\n" +
 	"\x10DifferenceRecord\x12L\n" +
 	"\x10differing_ranges\x18\x01 \x03(\v2!.quire.internal.topology.KeyRangeR\x0fdifferingRanges\x12H\n" +
 	"\x0elacking_ranges\x18\x02 \x03(\v2!.quire.internal.topology.KeyRangeR\rlackingRanges\x12N\n" +
@@ -1290,47 +1367,49 @@ func file_internal_data_collector_collectorpb_collector_proto_rawDescGZIP() []by
 	return file_internal_data_collector_collectorpb_collector_proto_rawDescData
 }
 
-var file_internal_data_collector_collectorpb_collector_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_internal_data_collector_collectorpb_collector_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_internal_data_collector_collectorpb_collector_proto_goTypes = []any{
 	(*HintRequest)(nil),             // 0: quire.internal.collector.HintRequest
-	(*MarkRequest)(nil),             // 1: quire.internal.collector.MarkRequest
-	(*ComparedPart)(nil),            // 2: quire.internal.collector.ComparedPart
-	(*KeyDigest)(nil),               // 3: quire.internal.collector.KeyDigest
-	(*MarkResponse)(nil),            // 4: quire.internal.collector.MarkResponse
-	(*DifferenceRecord)(nil),        // 5: quire.internal.collector.DifferenceRecord
-	(*RecordDifferenceRequest)(nil), // 6: quire.internal.collector.RecordDifferenceRequest
-	(*MarkTask)(nil),                // 7: quire.internal.collector.MarkTask
-	(*SweepRequest)(nil),            // 8: quire.internal.collector.SweepRequest
-	(*SweepResponse)(nil),           // 9: quire.internal.collector.SweepResponse
-	(*FetchRequest)(nil),            // 10: quire.internal.collector.FetchRequest
-	(*GroupMarks)(nil),              // 11: quire.internal.collector.GroupMarks
-	(*FetchResponse)(nil),           // 12: quire.internal.collector.FetchResponse
-	(*ReseedRequest)(nil),           // 13: quire.internal.collector.ReseedRequest
-	(*ReleaseRequest)(nil),          // 14: quire.internal.collector.ReleaseRequest
-	(*Empty)(nil),                   // 15: quire.internal.collector.Empty
-	(*ErasureRequest)(nil),          // 16: quire.internal.collector.ErasureRequest
-	(*ErasureResponse)(nil),         // 17: quire.internal.collector.ErasureResponse
-	(*ErasureStatus)(nil),           // 18: quire.internal.collector.ErasureStatus
-	(*topologypb.KeyRange)(nil),     // 19: quire.internal.topology.KeyRange
+	(*GarbageEstimate)(nil),         // 1: quire.internal.collector.GarbageEstimate
+	(*MarkRequest)(nil),             // 2: quire.internal.collector.MarkRequest
+	(*ComparedPart)(nil),            // 3: quire.internal.collector.ComparedPart
+	(*KeyDigest)(nil),               // 4: quire.internal.collector.KeyDigest
+	(*MarkResponse)(nil),            // 5: quire.internal.collector.MarkResponse
+	(*DifferenceRecord)(nil),        // 6: quire.internal.collector.DifferenceRecord
+	(*RecordDifferenceRequest)(nil), // 7: quire.internal.collector.RecordDifferenceRequest
+	(*MarkTask)(nil),                // 8: quire.internal.collector.MarkTask
+	(*SweepRequest)(nil),            // 9: quire.internal.collector.SweepRequest
+	(*SweepResponse)(nil),           // 10: quire.internal.collector.SweepResponse
+	(*FetchRequest)(nil),            // 11: quire.internal.collector.FetchRequest
+	(*GroupMarks)(nil),              // 12: quire.internal.collector.GroupMarks
+	(*FetchResponse)(nil),           // 13: quire.internal.collector.FetchResponse
+	(*ReseedRequest)(nil),           // 14: quire.internal.collector.ReseedRequest
+	(*ReleaseRequest)(nil),          // 15: quire.internal.collector.ReleaseRequest
+	(*Empty)(nil),                   // 16: quire.internal.collector.Empty
+	(*ErasureRequest)(nil),          // 17: quire.internal.collector.ErasureRequest
+	(*ErasureResponse)(nil),         // 18: quire.internal.collector.ErasureResponse
+	(*ErasureStatus)(nil),           // 19: quire.internal.collector.ErasureStatus
+	(*topologypb.KeyRange)(nil),     // 20: quire.internal.topology.KeyRange
 }
 var file_internal_data_collector_collectorpb_collector_proto_depIdxs = []int32{
-	19, // 0: quire.internal.collector.MarkRequest.ranges:type_name -> quire.internal.topology.KeyRange
-	2,  // 1: quire.internal.collector.MarkRequest.compared_parts:type_name -> quire.internal.collector.ComparedPart
-	19, // 2: quire.internal.collector.ComparedPart.ranges:type_name -> quire.internal.topology.KeyRange
-	19, // 3: quire.internal.collector.MarkResponse.missed_ranges:type_name -> quire.internal.topology.KeyRange
-	3,  // 4: quire.internal.collector.MarkResponse.digests:type_name -> quire.internal.collector.KeyDigest
-	5,  // 5: quire.internal.collector.MarkResponse.difference_record:type_name -> quire.internal.collector.DifferenceRecord
-	19, // 6: quire.internal.collector.DifferenceRecord.differing_ranges:type_name -> quire.internal.topology.KeyRange
-	19, // 7: quire.internal.collector.DifferenceRecord.lacking_ranges:type_name -> quire.internal.topology.KeyRange
-	19, // 8: quire.internal.collector.DifferenceRecord.sourceless_ranges:type_name -> quire.internal.topology.KeyRange
-	5,  // 9: quire.internal.collector.RecordDifferenceRequest.record:type_name -> quire.internal.collector.DifferenceRecord
-	7,  // 10: quire.internal.collector.SweepRequest.tasks:type_name -> quire.internal.collector.MarkTask
-	11, // 11: quire.internal.collector.FetchResponse.groups:type_name -> quire.internal.collector.GroupMarks
-	12, // [12:12] is the sub-list for method output_type
-	12, // [12:12] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	1,  // 0: quire.internal.collector.HintRequest.estimate:type_name -> quire.internal.collector.GarbageEstimate
+	20, // 1: quire.internal.collector.MarkRequest.ranges:type_name -> quire.internal.topology.KeyRange
+	3,  // 2: quire.internal.collector.MarkRequest.compared_parts:type_name -> quire.internal.collector.ComparedPart
+	20, // 3: quire.internal.collector.ComparedPart.ranges:type_name -> quire.internal.topology.KeyRange
+	20, // 4: quire.internal.collector.MarkResponse.missed_ranges:type_name -> quire.internal.topology.KeyRange
+	4,  // 5: quire.internal.collector.MarkResponse.digests:type_name -> quire.internal.collector.KeyDigest
+	6,  // 6: quire.internal.collector.MarkResponse.difference_record:type_name -> quire.internal.collector.DifferenceRecord
+	20, // 7: quire.internal.collector.DifferenceRecord.differing_ranges:type_name -> quire.internal.topology.KeyRange
+	20, // 8: quire.internal.collector.DifferenceRecord.lacking_ranges:type_name -> quire.internal.topology.KeyRange
+	20, // 9: quire.internal.collector.DifferenceRecord.sourceless_ranges:type_name -> quire.internal.topology.KeyRange
+	6,  // 10: quire.internal.collector.RecordDifferenceRequest.record:type_name -> quire.internal.collector.DifferenceRecord
+	8,  // 11: quire.internal.collector.SweepRequest.tasks:type_name -> quire.internal.collector.MarkTask
+	12, // 12: quire.internal.collector.FetchResponse.groups:type_name -> quire.internal.collector.GroupMarks
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_internal_data_collector_collectorpb_collector_proto_init() }
@@ -1344,7 +1423,7 @@ func file_internal_data_collector_collectorpb_collector_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_data_collector_collectorpb_collector_proto_rawDesc), len(file_internal_data_collector_collectorpb_collector_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
