@@ -37,7 +37,6 @@ type batchItem struct {
 	snapshot keyspace.Version
 	// bundle is nil for a record that cannot commit.
 	record, bundle []byte
-	recipients     []object.Recipient
 	// putBytes is this commit's part of blob.Batch.PutBytes.
 	putBytes int
 	// deadline is zero for a commit that is not small.
@@ -153,7 +152,7 @@ func (b *batcher) proposeLate(stored storedItem) entryResult {
 }
 
 func (c *commitBatch) addBundles(item *batchItem) {
-	c.bundles.Bundles, c.bundles.Recipients = append(c.bundles.Bundles, item.bundle), append(c.bundles.Recipients, item.recipients)
+	c.bundles.Bundles = append(c.bundles.Bundles, item.bundle)
 	c.bundles.NewestSnapshot = max(c.bundles.NewestSnapshot, item.snapshot)
 	c.bundles.PutBytes += item.putBytes
 	for index := range item.followers {
@@ -165,7 +164,7 @@ func (c *commitBatch) addBundles(item *batchItem) {
 func (b *batcher) openBatch(firstItemBytes int) *commitBatch {
 	capacity := b.latest.Size + b.latest.Size/4
 	batch := &commitBatch{
-		bundles: blob.Batch{Bundles: make([][]byte, 0, capacity), Recipients: make([][]object.Recipient, 0, capacity)},
+		bundles: blob.Batch{Bundles: make([][]byte, 0, capacity)},
 		stored:  make(chan struct{}), done: make(chan struct{}),
 	}
 	var previous pacing.Batch

@@ -6,6 +6,7 @@ import (
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/object"
 	"github.com/palisade-docs/quire/internal/ordering/certifier"
+	"github.com/palisade-docs/quire/internal/ordering/feed"
 )
 
 func (g *Gateway) encodeCommit(attempt *commitAttempt, mutations []object.Mutation) (batchItem, error) {
@@ -26,8 +27,7 @@ func (g *Gateway) encodeCommit(attempt *commitAttempt, mutations []object.Mutati
 	if attempt.archive != nil {
 		fields = codec.AppendField(fields, object.TagArchive, attempt.archive)
 	}
-	item := batchItem{snapshot: record.Snapshot}
-	item.bundle, item.recipients = g.bundleEncoder.EncodeBundle(g.config.View.GetState(), mutations, fields)
+	item := batchItem{snapshot: record.Snapshot, bundle: feed.EncodeBundle(g.config.View.GetState().Map, mutations, fields)}
 	for _, mutation := range mutations {
 		if len(mutation.Descriptor) > 0 {
 			item.putBytes += len(mutation.Key) + len(mutation.Descriptor)

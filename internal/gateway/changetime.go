@@ -128,7 +128,7 @@ func (g *Gateway) estimateStoreDuration(ctx context.Context, item batchItem) tim
 	for index := 0; index < maxSampleCount && estimate > commitTimeout/2; index++ {
 		startTime := time.Now()
 		if _, err := g.config.Blobs.PutBatch(ctx, blob.Batch{
-			Bundles: [][]byte{item.bundle[index*sampleBytes:][:sampleBytes]}, Recipients: [][]object.Recipient{item.recipients},
+			Bundles:        [][]byte{item.bundle[index*sampleBytes:][:sampleBytes]},
 			NewestSnapshot: item.snapshot, PutBytes: item.putBytes / bundleSampleDivisor,
 		}); err != nil {
 			return 0

@@ -15,7 +15,6 @@ import (
 	"github.com/palisade-docs/quire/internal/data/shard"
 	"github.com/palisade-docs/quire/internal/data/turn"
 	"github.com/palisade-docs/quire/internal/gateway/quota"
-	"github.com/palisade-docs/quire/internal/ordering/feed"
 	"github.com/palisade-docs/quire/internal/ordering/sequencer"
 	"github.com/palisade-docs/quire/internal/rpc/auth"
 )
@@ -57,8 +56,6 @@ type Gateway struct {
 	tokenScopes atomic.Pointer[tokenScopes]
 	// outageEndTime is when waitForTurnReplica last reached a leader after a period without one, or nil.
 	outageEndTime atomic.Pointer[time.Time]
-
-	bundleEncoder feed.BundleEncoder
 }
 
 // New returns a Gateway and registers the calls of other gateways. It starts no goroutine that outlives a call.

@@ -19,7 +19,6 @@ var (
 	fleetGatewayCount     = flag.Int("fleet-gateways", 3, "gateways in TestSimulatedFleetTraffic")
 	fleetFaultTolerance   = flag.Int("fleet-fault-tolerance", 1, "fault tolerance in TestSimulatedFleetTraffic")
 	fleetOneWayDelay      = flag.Duration("fleet-delay", 600*time.Microsecond, "least one-way delay in TestSimulatedFleetTraffic")
-	fleetVoterRelayRate   = flag.Int("fleet-voter-relay-bytes", 0, "node.Config.MaxVoterRelayBytesPerSecond in TestSimulatedFleetTraffic")
 	fleetObjectCount      = flag.Int("fleet-objects", 300_000, "objects in TestSimulatedFleetTraffic")
 )
 
@@ -44,7 +43,7 @@ func TestSimulatedFleetTraffic(t *testing.T) {
 	}
 	const warmup, measuredDuration = 2 * time.Second, 3 * time.Second
 	hardware := simulatedHardware{
-		minOneWayDelay: *fleetOneWayDelay, minSyncDelay: time.Millisecond, faultTolerance: *fleetFaultTolerance, maxVoterRelayBytesPerSecond: *fleetVoterRelayRate,
+		minOneWayDelay: *fleetOneWayDelay, minSyncDelay: time.Millisecond, faultTolerance: *fleetFaultTolerance,
 		roles: slices.Concat(
 			slices.Repeat([]string{placement.RoleVoter}, 2**fleetFaultTolerance+1), slices.Repeat([]string{placement.RoleGateway}, *fleetGatewayCount),
 			slices.Repeat([]string{placement.RoleStorage}, *fleetStorageNodeCount),

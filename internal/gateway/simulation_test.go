@@ -33,8 +33,8 @@ type simulatedHardware struct {
 	// roles has one element for each node.
 	roles                        []string
 	minOneWayDelay, minSyncDelay time.Duration
-	// faultTolerance is 1 unless it is set. maxVoterRelayBytesPerSecond is that of node.Config.
-	faultTolerance, maxVoterRelayBytesPerSecond int
+	// faultTolerance is 1 unless it is set.
+	faultTolerance int
 }
 
 var (
@@ -61,7 +61,6 @@ func runSimulatedWorkload(t *testing.T, hardware simulatedHardware, objectCount 
 	cluster := testcluster.Start(t, testcluster.Options{
 		NodeCount: len(hardware.roles), Seed: *simulationSeed, Init: quire.InitOptions{FaultTolerance: new(max(1, hardware.faultTolerance))}, LogLevel: slog.LevelError,
 		ConfigureNode: func(index int, config *node.Config) {
-			config.MaxVoterRelayBytesPerSecond = hardware.maxVoterRelayBytesPerSecond
 			// The default disk can lose power, and therefore copies a whole file at each sync.
 			config.Role, config.FS = hardware.roles[index], errorfs.Wrap(vfs.NewMem(), delaySync)
 		},

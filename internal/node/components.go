@@ -19,7 +19,6 @@ import (
 	"github.com/palisade-docs/quire/internal/data/blob"
 	"github.com/palisade-docs/quire/internal/data/collector"
 	"github.com/palisade-docs/quire/internal/data/shard"
-	"github.com/palisade-docs/quire/internal/data/slicerelay"
 	"github.com/palisade-docs/quire/internal/gateway"
 	"github.com/palisade-docs/quire/internal/gateway/actionlog"
 	"github.com/palisade-docs/quire/internal/gateway/historyservice"
@@ -153,8 +152,7 @@ func (n *Node) startComponents(env environment.Environment, fence *membership.Fe
 	routingEnv := env.WithRoutingView()
 	blobs := blob.NewClient(routingEnv, holder)
 	n.deferClose(blobs.Close)
-	blobs.SliceRelay = slicerelay.Start(routingEnv, n.config.MaxVoterRelayBytesPerSecond)
-	n.deferClose(blobs.SliceRelay.Close)
+	blobs.ListPushTargets = feed.NewPushTargets(routingEnv.View)
 
 	feedClient := feed.NewClient(env, blobs.TryGetBundles)
 	replica.Start(feedClient, blobs)

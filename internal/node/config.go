@@ -59,8 +59,6 @@ type Config struct {
 	InitialClusterVersion release.ClusterVersion
 	// IsBusy replaces heartbeat.Sender.IsBusy, if set.
 	IsBusy func() bool
-	// MaxVoterRelayBytesPerSecond replaces slicerelay.DefaultMaxVoterBytesPerSecond, if set.
-	MaxVoterRelayBytesPerSecond int
 	// PlanNextMap replaces placement.PlanNextMap, if set.
 	PlanNextMap func(placement.Input) *topologypb.ClusterMap
 }

@@ -24,13 +24,6 @@ const (
 // SliceMask has bit i set if it selects slice i.
 type SliceMask uint64
 
-// Recipient is a node that applies or indexes some slices of a bundle.
-type Recipient struct {
-	// ReaderID is that node, and NodeID the one to push to: the voter whose feed it follows.
-	NodeID, ReaderID uint64
-	Slices           SliceMask
-}
-
 // Slice is the input for one slice of a bundle.
 type Slice struct {
 	// Limits contains the keys of Mutations, of which there is at least one. The encoded range lies within it.

@@ -111,3 +111,9 @@ func (c *batchCache) findBatch(batchID uint64) ([]byte, <-chan struct{}) {
 	}
 	return nil, c.inserted
 }
+
+func (c *batchCache) hasBatches() bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return len(c.batches) > 0
+}

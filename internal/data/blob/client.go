@@ -18,7 +18,6 @@ import (
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/data/blob/blobpb"
-	"github.com/palisade-docs/quire/internal/data/slicerelay"
 	"github.com/palisade-docs/quire/internal/rpc/hedge"
 )
 
@@ -38,8 +37,8 @@ type repairHint struct {
 
 // Client writes and reads items in any blob group. It is safe for concurrent use.
 type Client struct {
-	// SliceRelay may be set before the first call.
-	SliceRelay *slicerelay.Service
+	// ListPushTargets returns the nodes that cache each batch for its readers. It may be set before the first call.
+	ListPushTargets func() []topology.NodeID
 
 	env     environment.Environment
 	local   *Holder
@@ -134,12 +133,10 @@ type Batch struct {
 	Bundles        [][]byte
 	// PutBytes is the size of the keys and descriptors that the bundles put.
 	PutBytes int
-	// Recipients has, for each bundle, the nodes that will apply or relay it. It may be nil.
-	Recipients [][]object.Recipient
 }
 
-// PutBatch returns when the batch has write_quorum synced copies. It also pushes the slices of each bundle, unsynced,
-// to its recipients outside the group. It does not retain the slices of batch.
+// PutBatch returns when the batch has write_quorum synced copies. It also pushes the batch, unsynced,
+// to the results of ListPushTargets. It does not retain the slices of batch.
 func (c *Client) PutBatch(ctx context.Context, batch Batch) (object.BatchRef, error) {
 	startTime := time.Now()
 	encoded := encodeBatch(batch.Bundles)
@@ -156,7 +153,7 @@ func (c *Client) PutBatch(ctx context.Context, batch Batch) (object.BatchRef, er
 		lane = &c.bulkLane
 	}
 	groupID, err := c.writeItems(ctx, lane, blobpb.Kind_KIND_BATCH, items, batch.PutBytes, func(group *topologypb.BlobGroup) {
-		c.distributeBatch(batchID, batch, len(encoded), items[0].Data, group.Members)
+		c.pushBatch(batchID, items[0].Data, group.Members)
 	})
 	if err != nil {
 		return object.BatchRef{}, err

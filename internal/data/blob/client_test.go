@@ -14,6 +14,7 @@ import (
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/object"
 	"github.com/palisade-docs/quire/internal/cluster/environment/environmenttest"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/data/blob/blobpb"
 )
 
@@ -91,12 +92,14 @@ func TestInvalidRequestsAreRefused(t *testing.T) {
 	})
 }
 
-func TestRecipientsAndLateHoldersFetchNothing(t *testing.T) {
+func TestPushTargetsAndLateHoldersFetchNothing(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t, 5, newGroup(1, 2, 1, 2, 3))
-		batch := f.putBatch(1, Batch{Bundles: [][]byte{[]byte("first"), []byte("second")}, Recipients: [][]object.Recipient{{{NodeID: 2}, {NodeID: 4}}, {{NodeID: 1}, {NodeID: 5}}}})
-		f.requireBatches(4, storedBatch{batch.refs[:1], batch.bundles[:1]})
-		f.requireBatches(5, storedBatch{batch.refs[1:], batch.bundles[1:]})
+		f.clients[1].ListPushTargets = func() []topology.NodeID { return []topology.NodeID{1, 2, 4, 5} }
+		batch := f.putBatch(1, Batch{Bundles: [][]byte{[]byte("first"), []byte("second")}})
+		synctest.Wait()
+		f.requireBatches(4, batch)
+		f.requireBatches(5, batch)
 
 		writer, lateHolder := environmenttest.GetAddress(1), environmenttest.GetAddress(3)
 		f.Network.SetBlocked(writer, lateHolder, true)
@@ -108,7 +111,6 @@ func TestRecipientsAndLateHoldersFetchNothing(t *testing.T) {
 				t.Errorf("node %d fetched %d bundles, expected 0", id, count)
 			}
 		}
-		f.requireBatches(4, batch)
 	})
 }
 

@@ -33,7 +33,6 @@ func (h *Holder) registerHandlers() {
 	putBulkMethod.Handle(server, h.handlePut)
 	pushMethod.HandleInOrder(server, h.handlePush)
 	getSmallBundlesMethod.Handle(server, func(ctx context.Context, request *blobpb.GetBundlesRequest) (*blobpb.GetBundlesResponse, error) {
-		h.bundleRequestTime.Store(new(time.Now()))
 		return h.handleGetBundles(ctx, request, maxBundleLaneBytes, 0)
 	})
 	getBulkBundlesMethod.Handle(server, func(ctx context.Context, request *blobpb.GetBundlesRequest) (*blobpb.GetBundlesResponse, error) {

@@ -56,8 +56,6 @@ type Holder struct {
 	// groups has the groups in which the node is a member or joining, or has data to delete.
 	groups    map[uint64]*groupState
 	newGroups newGroupTracker
-	// bundleRequestTime is that of the last request for small bundles, or nil.
-	bundleRequestTime atomic.Pointer[time.Time]
 }
 
 // OpenHolder recovers the data in directory, registers the holder's RPCs and starts its maintenance.

@@ -8,25 +8,12 @@ import (
 	"github.com/palisade-docs/quire/internal/base/object"
 )
 
-func TestPushesReachEveryRecipient(t *testing.T) {
+func TestNodeWithoutBatchesFetchesAtOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := newFixture(t, 9, newGroup(1, 2, 1, 2, 3))
-		recipients := [][]object.Recipient{
-			{{NodeID: 2}, {NodeID: 4}, {NodeID: 5}}, {{NodeID: 5}, {NodeID: 6}, {NodeID: 7}}, {{NodeID: 1}, {NodeID: 8}, {NodeID: 9}},
-		}
-		for range 20 {
-			batch := f.putBatch(1, Batch{Bundles: [][]byte{[]byte("first"), []byte("second"), []byte("third")}, Recipients: recipients})
-			synctest.Wait()
-			for index := range recipients {
-				for _, recipient := range recipients[index] {
-					f.requireBatches(recipient.NodeID, storedBatch{batch.refs[index:][:1], batch.bundles[index:][:1]})
-				}
-			}
-		}
-		for id, client := range f.clients {
-			if count := getCount(client.metrics.fetchedBundles); count != 0 {
-				t.Errorf("node %d fetched %d bundles, expected 0", id, count)
-			}
+		f := newFixture(t, 2, newGroup(1, 1, 1))
+		batch, startTime := f.putSmallBatch(1, 1), time.Now()
+		if f.requireBatches(2, batch); time.Since(startTime) > 0 {
+			t.Errorf("the fetch took %v on a network without delay, expected 0", time.Since(startTime))
 		}
 	})
 }
@@ -60,21 +47,6 @@ func TestRelayCacheDoesNotGrowAtALowRate(t *testing.T) {
 		}
 		if cache.byteCount > batchCacheBytes {
 			t.Errorf("the cache has %d bytes, expected at most %d", cache.byteCount, batchCacheBytes)
-		}
-	})
-}
-
-func TestFetchFromAHolderWidensItsPushesTemporarily(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		f := newFixture(t, 3, newGroup(1, 1, 1))
-		for _, isExpected := range []bool{false, true, false} {
-			batch := f.putBatch(1, Batch{Bundles: [][]byte{[]byte("first"), []byte("second")}, Recipients: [][]object.Recipient{{{NodeID: 2}}, {{NodeID: 3}}}})
-			synctest.Wait()
-			if isPushed := f.holders[3].FindCachedBundles(batch.refs)[0] != nil; isPushed != isExpected {
-				t.Fatalf("isPushed is %v for the bundle of another recipient, expected %v", isPushed, isExpected)
-			}
-			f.requireBatches(3, batch)
-			time.Sleep(wholePushDuration * 2 / 3)
 		}
 	})
 }

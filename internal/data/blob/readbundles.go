@@ -19,7 +19,8 @@ import (
 
 const (
 	// arrivalTimeout bounds the wait of one call for batches that are on their way to this node. The
-	// feed can overtake the third copy of a batch, or a push; the wait ends at the arrival.
+	// feed can overtake the third copy of a batch, or a push; the wait ends at the arrival. A node that receives
+	// no batches does not wait.
 	arrivalTimeout = 2 * time.Millisecond
 	// maxAwaitedBatches separates that race from a replica that is catching up.
 	maxAwaitedBatches    = 8
@@ -36,9 +37,8 @@ func (c *Client) GetBundles(ctx context.Context, refs []object.BundleRef, ranges
 	startTime := time.Now()
 	bundles := make([][]byte, len(refs))
 	var remainingBytes atomic.Int64
-	relayedBytes, isComplete := c.SliceRelay.FindBundles(refs, ranges, bundles, maxBytes)
-	remainingBytes.Store(int64(maxBytes - relayedBytes))
-	if !isComplete && (c.local == nil || relayedBytes > 0 || !c.local.findBundles(refs, ranges, bundles, &remainingBytes)) {
+	remainingBytes.Store(int64(maxBytes))
+	if c.local == nil || !c.local.findBundles(refs, ranges, bundles, &remainingBytes) {
 		if err := c.fetchBundles(ctx, refs, ranges, bundles, &remainingBytes, true); err != nil {
 			return nil, err
 		}
@@ -51,9 +51,8 @@ func (c *Client) GetBundles(ctx context.Context, refs []object.BundleRef, ranges
 func (c *Client) TryGetBundles(ctx context.Context, refs []object.BundleRef, ranges keyspace.RangeSet, maxBytes int) [][]byte {
 	bundles := make([][]byte, len(refs))
 	var remainingBytes atomic.Int64
-	relayedBytes, isComplete := c.SliceRelay.FindBundles(refs, ranges, bundles, maxBytes)
-	remainingBytes.Store(int64(maxBytes - relayedBytes))
-	if !isComplete && c.fetchBundles(ctx, refs, ranges, bundles, &remainingBytes, false) != nil {
+	remainingBytes.Store(int64(maxBytes))
+	if c.fetchBundles(ctx, refs, ranges, bundles, &remainingBytes, false) != nil {
 		return nil
 	}
 	return bundles
@@ -126,7 +125,7 @@ func (h *Holder) findBundles(refs []object.BundleRef, ranges keyspace.RangeSet, 
 			incompleteRuns = append(incompleteRuns, run)
 		}
 	}
-	return len(incompleteRuns) == 0 || (len(incompleteRuns) <= maxAwaitedBatches && h.waitForBatches(incompleteRuns))
+	return len(incompleteRuns) == 0 || (len(incompleteRuns) <= maxAwaitedBatches && h.cache.hasBatches() && h.waitForBatches(incompleteRuns))
 }
 
 // waitForBatches fills runs from batches that enter the cache within arrivalTimeout.

@@ -11,10 +11,12 @@ import (
 // maxSubscribersPerRelay is the capacity of a relay. With 74 subscribers at 25,000 commits/s, a follower was half idle.
 const maxSubscribersPerRelay = 100
 
-// Relays assigns each node the voter whose feed it follows. Gateways send that voter the node's bundles,
-// which then travel with the frames. See journal/feed-relay.md and journal/voter-isolation.md.
+// Relays assigns each node the voter whose feed it follows. Gateways push every batch to all serving voters,
+// so any of them can attach the bundles to a frame or a page. See journal/feed-relay.md and journal/voter-isolation.md.
 type Relays struct {
 	voters, serving []topology.NodeID
+	// pushTargets are the serving voters, and those whose replica follows their own feed.
+	pushTargets []topology.NodeID
 	// isLegacy selects the assignment of release 0.6.0, in which each change of serving moves most nodes.
 	isLegacy bool
 }
@@ -44,7 +46,10 @@ func NewRelays(state *topology.State) Relays {
 	if slices.Sort(serving); len(serving) == 0 {
 		serving = voters
 	}
-	return Relays{voters, serving, topology.GetClusterVersion(state.Map.ClusterMap) < release.ClusterVersion7}
+	pushTargets := slices.DeleteFunc(slices.Clone(voters), func(id topology.NodeID) bool {
+		return !slices.Contains(serving, id) && (state.IsDown(id) || !state.Map.FindNode(id).GetIsStorage())
+	})
+	return Relays{voters, serving, pushTargets, topology.GetClusterVersion(state.Map.ClusterMap) < release.ClusterVersion7}
 }
 
 // FindRelay returns id itself for a voter. Each other node has a fixed voter, which it leaves only while that does not serve.
@@ -88,6 +93,12 @@ type relayCache struct{ last atomic.Pointer[cachedRelays] }
 type cachedRelays struct {
 	state  *topology.State
 	relays Relays
+}
+
+// NewPushTargets returns a function that lists the nodes to which a gateway pushes each batch. Its results are immutable.
+func NewPushTargets(view *topology.View) func() []topology.NodeID {
+	cache := new(relayCache)
+	return func() []topology.NodeID { return cache.getRelays(view.GetState()).pushTargets }
 }
 
 func (c *relayCache) getRelays(state *topology.State) Relays {

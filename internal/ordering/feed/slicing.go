@@ -12,35 +12,28 @@ import (
 // maxSlicedBundleBytes leaves memory for the copy that object.OpenBundle makes.
 const maxSlicedBundleBytes = keyspace.MaxBundleBytes / 2
 
-// BundleEncoder encodes the bundles of a gateway. The zero value is ready, and is safe for concurrent use.
-type BundleEncoder struct{ relays relayCache }
-
-// EncodeBundle returns the bundle of mutations, and the nodes that will apply or index it. It has a slice
-// for each intersection of a stripe and an index partition, unless all those nodes need all of it.
-func (e *BundleEncoder) EncodeBundle(state *topology.State, mutations []object.Mutation, fields codec.Fields) (bundle []byte, recipients []object.Recipient) {
-	// cutSlices is repeated only if there are too many intersections, and then joins adjacent ones.
-	bundleSlices, isUniform := make([]object.Slice, 0, 4), false
-	for joinedCount := 1; recipients == nil || len(bundleSlices) > object.MaxSliceCount; joinedCount = 1 + len(bundleSlices)/object.MaxSliceCount {
-		bundleSlices, recipients, isUniform = e.cutSlices(bundleSlices[:0], state, mutations, joinedCount)
+// EncodeBundle returns the bundle of mutations. It has a slice for each intersection of a stripe and an index partition,
+// unless all nodes that apply or index it need all of it.
+func EncodeBundle(clusterMap *topology.Map, mutations []object.Mutation, fields codec.Fields) []byte {
+	bundleSlices, isUniform := cutSlices(make([]object.Slice, 0, 4), clusterMap, mutations, 1)
+	if len(bundleSlices) > object.MaxSliceCount {
+		bundleSlices, isUniform = cutSlices(bundleSlices[:0], clusterMap, mutations, 1+len(bundleSlices)/object.MaxSliceCount)
 	}
 	const sliceHeaderBytes = 32
 	buffer := make([]byte, 0, estimateBundleBytes(mutations)+len(fields)+len(bundleSlices)*sliceHeaderBytes)
 	if isUniform || cap(buffer) > maxSlicedBundleBytes {
-		return object.AppendBundle(buffer, mutations, fields), recipients
+		return object.AppendBundle(buffer, mutations, fields)
 	}
-	return object.AppendSlicedBundle(buffer, bundleSlices, fields), recipients
+	return object.AppendSlicedBundle(buffer, bundleSlices, fields)
 }
 
 // cutSlices appends one slice for each joinedCount intersections. isUniform is set if these all have the same readers.
-func (e *BundleEncoder) cutSlices(
-	bundleSlices []object.Slice, state *topology.State, mutations []object.Mutation, joinedCount int,
-) (_ []object.Slice, recipients []object.Recipient, isUniform bool) {
-	relays := e.relays.getRelays(state)
-	recipients, isUniform = make([]object.Recipient, 0, min(len(state.Map.Nodes), 8)), true
+func cutSlices(bundleSlices []object.Slice, clusterMap *topology.Map, mutations []object.Mutation, joinedCount int) (_ []object.Slice, isUniform bool) {
+	isUniform = true
 	readerIDs, previousIDs := make([]topology.NodeID, 0, 8), make([]topology.NodeID, 0, 8)
 	for start, end, count := 0, 0, 0; end < len(mutations); readerIDs, previousIDs, count = previousIDs[:0], readerIDs, count+1 {
 		var limits keyspace.Range
-		readerIDs, limits = appendReaders(readerIDs, state.Map, mutations[end].Key)
+		readerIDs, limits = appendReaders(readerIDs, clusterMap, mutations[end].Key)
 		isUniform = isUniform && (count == 0 || slices.Equal(readerIDs, previousIDs))
 		if count%joinedCount == 0 {
 			bundleSlices, start = append(bundleSlices, object.Slice{Limits: limits}), end
@@ -50,11 +43,8 @@ func (e *BundleEncoder) cutSlices(
 		}
 		index := len(bundleSlices) - 1
 		bundleSlices[index].Limits.End, bundleSlices[index].Mutations = limits.End, mutations[start:end]
-		for _, id := range readerIDs {
-			recipients = addRecipient(recipients, relays, id, 1<<index)
-		}
 	}
-	return bundleSlices, recipients, isUniform
+	return bundleSlices, isUniform
 }
 
 // appendReaders appends the sorted set of the nodes that apply or index key. They do so for all keys in limits.
@@ -77,16 +67,6 @@ func appendReaders(ids []topology.NodeID, clusterMap *topology.Map, key string) 
 	}
 	slices.Sort(ids)
 	return slices.Compact(ids), limits
-}
-
-func addRecipient(recipients []object.Recipient, relays Relays, id topology.NodeID, mask object.SliceMask) []object.Recipient {
-	for index := range recipients {
-		if recipients[index].ReaderID == id {
-			recipients[index].Slices |= mask
-			return recipients
-		}
-	}
-	return append(recipients, object.Recipient{NodeID: relays.FindRelay(id), ReaderID: id, Slices: mask})
 }
 
 // estimateBundleBytes is an upper bound for a bundle without fields or slices.

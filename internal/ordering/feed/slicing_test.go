@@ -13,7 +13,7 @@ import (
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 )
 
-func TestRelayOfEachReaderReceivesItsSlices(t *testing.T) {
+func TestEachReaderReceivesOnlyItsSlices(t *testing.T) {
 	keySetGenerator, idGenerator := rapid.MapOfN(rapid.StringMatching(`[a-d/]{1,4}`), rapid.Just(true), 0, 200), rapid.Uint64Range(4, 9)
 	drawRanges := func(t *rapid.T) (ranges []keyspace.Range) {
 		start := ""
@@ -40,22 +40,9 @@ func TestRelayOfEachReaderReceivesItsSlices(t *testing.T) {
 		for _, key := range slices.Sorted(maps.Keys(keySetGenerator.Draw(t, "keys"))) {
 			mutations = append(mutations, object.Mutation{Key: key})
 		}
-		state := &topology.State{Map: topology.NewMap(clusterMap)}
-		bundle, recipients := new(BundleEncoder).EncodeBundle(state, mutations, nil)
-		var slicer object.Slicer
-		slicer.SetBundle(bundle)
+		bundle := EncodeBundle(topology.NewMap(clusterMap), mutations, nil)
 		for id, ranges := range rangesByReader {
-			var pushed []byte
-			for _, recipient := range recipients {
-				if recipient.ReaderID == id && recipient.NodeID == NewRelays(state).FindRelay(id) {
-					pushed = slicer.SelectSlices(recipient.Slices)
-				}
-			}
-			if len(mutations) > object.MaxSliceCount {
-				// A joined slice may span the ranges of a node that it is not pushed for.
-				pushed = object.RestrictBundle(bundle, ranges)
-			}
-			opened, _ := object.OpenBundle(pushed, object.HashBundle(bundle), ranges)
+			opened, _ := object.OpenBundle(object.RestrictBundle(bundle, ranges), object.HashBundle(bundle), ranges)
 			actual, _, _ := object.DecodeBundle(nil, opened)
 			for _, mutation := range mutations {
 				isReceived := slices.ContainsFunc(actual, func(other object.Mutation) bool { return other.Key == mutation.Key })
