@@ -55,6 +55,15 @@ func TestRelaysExcludeVotersOnlyWhileTheRestHaveTheCapacity(t *testing.T) {
 	}
 }
 
+func TestBatchesArePushedToServingAndStoringVoters(t *testing.T) {
+	clusterMap := newVoterMap(10)
+	clusterMap.Nodes[1].IsStorage, clusterMap.Nodes[2].IsStorage = true, true
+	state := &topology.State{Map: topology.NewMap(clusterMap), LeaderID: 1, SlowNodes: []uint64{2}, DownNodes: []uint64{3}}
+	if actual, expected := NewRelays(state).pushTargets, []uint64{2, 4, 5}; !slices.Equal(actual, expected) {
+		t.Errorf("the push targets are %v, expected %v", actual, expected)
+	}
+}
+
 func TestLossOfARelayMovesFewNodesAndSpreadsThem(t *testing.T) {
 	const subscriberCount, lostID = 300, 2
 	clusterMap := topology.NewMap(newVoterMap(subscriberCount))

@@ -3,6 +3,7 @@ package feed
 import (
 	"fmt"
 	"math/rand/v2"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -15,7 +16,7 @@ import (
 // BenchmarkRouteCommit times the serial work of one of four relays of 48 nodes, for a commit into two stripes.
 func BenchmarkRouteCommit(b *testing.B) {
 	const stripeCount, nodeCount, relayCount, readerCount, commitCount, entryCommitCount = 10_000, 48, 4, 4, 50_000, 100
-	random, r, now := rand.New(rand.NewPCG(1, 1)), newRelay(), time.Unix(1e9, 0)
+	random, r, now := rand.New(rand.NewPCG(1, 1)), newRelay(new(atomic.Int64)), time.Unix(1e9, 0)
 	getStripe := func(index int) keyspace.Range {
 		return keyspace.NewPrefixRange(fmt.Sprintf("tenant-%03d/a-folder/with-a-subfolder/and-another-%05d/", index/100, index))
 	}

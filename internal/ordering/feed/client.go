@@ -14,17 +14,14 @@ import (
 	"github.com/palisade-docs/quire/internal/cluster/environment"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/ordering/feed/feedpb"
+	"github.com/palisade-docs/quire/internal/rpc/hedge"
 )
 
 const (
-	// A relay is silent after awaitedTimeout without a frame if a version is awaited, after promptTimeout with
-	// PromptRanges, and otherwise when its next frame is overdue by overdueTimeout.
-	awaitedTimeout = 50 * time.Millisecond
-	promptTimeout  = progressInterval + commitInterval
+	// A relay is silent after awaitedTimeout without a frame if something waits, and otherwise when its next frame is
+	// overdue by overdueTimeout.
+	awaitedTimeout = 2 * progressInterval
 	overdueTimeout = 200 * time.Millisecond
-	// A fetch also asks the next voter after urgentHedgeDelay, or after catchUpHedgeDelay if it only fills a gap for which nothing waits.
-	urgentHedgeDelay  = 50 * time.Millisecond
-	catchUpHedgeDelay = time.Second
 	// A timeout causes fetches, and often a new subscription, which congested voters answer late again. So after
 	// timeoutBurstCount timeouts, a reader's further ones are timeoutSpacing apart.
 	timeoutBurstCount = 4
@@ -45,6 +42,8 @@ type Request struct {
 	IsEager bool
 	// A value from PromptAdded ends the wait for a frame with an empty page. Unlike a cancellation, it abandons no fetch.
 	PromptAdded <-chan struct{}
+	// A wait for frames continues until they reach minThrough, or for awaitedTimeout.
+	minThrough keyspace.Version
 }
 
 func (r Request) isAwaiting() bool { return r.AwaitedVersion > r.After }
@@ -53,11 +52,11 @@ func (r Request) isAwaiting() bool { return r.AwaitedVersion > r.After }
 type streamResult int
 
 const (
-	resultPage streamResult = iota
+	// resultFailure means that the relay is silent or behind, or that the context has ended.
+	resultFailure streamResult = iota
 	// resultGap means that the stream begins above Request.After.
 	resultGap
-	// resultFailure means that the relay is silent or behind, or that the context has ended.
-	resultFailure
+	resultPage
 )
 
 // reader is a cursor with the state of its wait.
@@ -78,6 +77,7 @@ func (r *reader) recordTimeout(now time.Time) {
 type Client struct {
 	env           environment.Environment
 	fetcher       fetcher
+	demandHedges  hedge.Hedger
 	tryGetBundles BundleSource
 	// isCatchingUp is set while the replica is too far behind to use the stream. It belongs to the caller of ReadPage.
 	isCatchingUp bool
@@ -90,8 +90,6 @@ type Client struct {
 	frameArrived chan struct{}
 	// isSilent is set from a timeout until the next frame.
 	isSilent bool
-	// probeID names a subscription without filters at the previous relay, whose frames show when that is current again.
-	probeID uint64
 }
 
 // NewClient returns the only Client of the node of env.
@@ -109,14 +107,16 @@ func (c *Client) handleFrame(frame *feedpb.Frame) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if !c.subscription.receiveFrame(frame) {
-		if frame.SubscriptionId == c.probeID && c.subscription.isConfirmed && frame.Through >= c.subscription.through {
-			c.fetcher.recordCurrentProbe()
-		}
 		return
 	}
 	if frame.Through > frame.After {
 		c.env.View.Observed.Observe(topology.CommitPosition{Version: frame.Through, Term: frame.Term, LogIndex: frame.LogIndex})
 	}
+	c.announceFrame()
+}
+
+// announceFrame ends every wait and its deadline. It requires the mutex.
+func (c *Client) announceFrame() {
 	if c.isSilent = false; c.frameArrived != nil {
 		close(c.frameArrived)
 		c.frameArrived = nil
@@ -132,23 +132,55 @@ func (c *Client) ReadPage(ctx context.Context, request Request) (page Page, err 
 	result, watermarks := resultGap, c.env.View.GetState().Watermarks
 	// Below FeedFloor the window may name reclaimed bundles, and only a voter reports the truncation.
 	if !c.isCatchingUp && request.After >= watermarks.FeedFloor {
-		if page, result = c.readStream(ctx, &c.replicaReader, request, maxAttachedBytes); result == resultPage {
+		if page, result = c.readStreamOrHedge(ctx, request); result == resultPage {
 			return page, nil
 		}
 	}
 	if ctx.Err() != nil {
 		return Page{}, ctx.Err()
 	}
-	page, err = c.fetcher.fetchPage(ctx, request, getHedgeDelay(request, result))
+	page, err = c.fetcher.fetchPage(ctx, request, result == resultFailure)
 	c.isCatchingUp = max(page.Through, request.After) < watermarks.Version
 	return c.finishPage(page, request), err
 }
 
-func getHedgeDelay(request Request, result streamResult) time.Duration {
-	if result == resultGap && !request.isAwaiting() {
-		return catchUpHedgeDelay
+// readStreamOrHedge is readStream for the replica. While a read awaits a version that a remote relay is late to send,
+// it also fetches from the other voters. That changes no subscription, so a short stall costs one round trip.
+func (c *Client) readStreamOrHedge(ctx context.Context, request Request) (Page, streamResult) {
+	var voters []topology.NodeID
+	if state := c.env.View.GetState(); request.isAwaiting() && !c.hasFrameAbove(request.After) {
+		if relayID := c.fetcher.chooseRelay(state); relayID != c.env.NodeID {
+			voters = slices.DeleteFunc(c.fetcher.orderVoters(state), func(id topology.NodeID) bool { return id == relayID })
+		}
 	}
-	return urgentHedgeDelay
+	if len(voters) == 0 {
+		return c.readStream(ctx, &c.replicaReader, request, maxAttachedBytes)
+	}
+	type answer struct {
+		page   Page
+		result streamResult
+	}
+	first, _ := hedge.Run(ctx, &c.demandHedges, 1+len(voters), 0, func(ctx context.Context, index int) (answer, error) {
+		if index == 0 {
+			// The frames of a relay that lags would otherwise cancel each hedge.
+			request := request
+			request.minThrough = request.AwaitedVersion
+			page, result := c.readStream(ctx, &c.replicaReader, request, maxAttachedBytes)
+			return answer{page, result}, ctx.Err()
+		}
+		fetched, err := c.fetcher.askVoter(ctx, voters[index-1], request)
+		if fetched.err != nil {
+			return answer{result: resultGap}, nil
+		}
+		return answer{c.finishPage(fetched.page, request), resultPage}, err
+	})
+	return first.page, first.result
+}
+
+func (c *Client) hasFrameAbove(version keyspace.Version) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.subscription.through > version
 }
 
 // finishPage verifies the contents of page, and removes the commits that a forced recovery has discarded.
@@ -169,6 +201,9 @@ func (c *Client) readStream(ctx context.Context, own *reader, request Request, m
 	c.updateSubscription(own, request, source)
 	stream := &c.subscription
 	isReceiving := stream.through > request.After || c.waitForFrame(ctx, own, request)
+	for startTime := time.Now(); isReceiving && stream.through < request.minThrough && stream.isConfirmed && !stream.hasGap(&own.cursor) && time.Since(startTime) < awaitedTimeout; {
+		isReceiving = c.waitForFrame(ctx, own, request)
+	}
 	selection, hasGap := stream.selectFrames(&own.cursor, maxBytes), stream.hasGap(&own.cursor)
 	isRelayBehind := stream.isConfirmed && stream.through <= request.After && request.After < state.Watermarks.Version
 	c.mutex.Unlock()
@@ -186,10 +221,9 @@ func (c *Client) readStream(ctx context.Context, own *reader, request Request, m
 
 // updateSubscription requires the mutex, which keeps the requests in order. A lost request ends in a timeout.
 func (c *Client) updateSubscription(own *reader, read Request, source streamSource) {
-	if previousID := c.subscription.source.relayID; previousID != 0 && previousID != source.relayID {
-		// Nothing renews this subscription.
-		c.probeID = ^c.subscription.id
-		_ = subscribeMethod.Send(c.env.Peers.GetPeer(previousID), &feedpb.SubscribeRequest{NodeId: c.env.NodeID, SubscriptionId: c.probeID, Generation: 1})
+	if source != c.subscription.source {
+		// The silence of the previous relay says nothing about this one.
+		c.announceFrame()
 	}
 	if request := c.subscription.moveCursor(&own.cursor, read, source, time.Now()); request != nil {
 		_ = subscribeMethod.Send(c.env.Peers.GetPeer(source.relayID), request)
@@ -236,10 +270,8 @@ func (c *Client) getFrameTimeout(own *reader, request Request) time.Duration {
 		return 0
 	case c.isSilent && own.isDeferred:
 		return progressInterval
-	case request.isAwaiting():
+	case request.isAwaiting() || len(request.PromptRanges) > 0:
 		return awaitedTimeout
-	case len(request.PromptRanges) > 0:
-		return promptTimeout
 	case c.subscription.isIdle:
 		return keepaliveInterval + overdueTimeout
 	default:

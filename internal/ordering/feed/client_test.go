@@ -41,7 +41,7 @@ func TestFetchSendsItsRangesOnlyIfTheVoterLacksThem(t *testing.T) {
 			if step.isVoterRestarted {
 				registry.byNodeID.Clear()
 			}
-			page, err := subject.fetchPage(t.Context(), Request{Ranges: ranges[:step.rangeCount]}, time.Second)
+			page, err := subject.fetchPage(t.Context(), Request{Ranges: ranges[:step.rangeCount]}, false)
 			if sentCount := sentRangeCount.Swap(0); err != nil || page.Through != uint64(step.rangeCount) || sentCount != step.expectedSentCount {
 				t.Errorf("step %+v sent %d ranges, and the voter used %d; error: %v", step, sentCount, page.Through, err)
 			}

@@ -4,13 +4,12 @@
 // routes each decided log entry once, and pushes one-way frames. Nothing is retransmitted: a reader that
 // lacks commits before the node's window of frames takes them from another source.
 //
-//	slicing.go       cuts a bundle into slices at the gateway, and names their relays
+//	slicing.go       cuts a bundle into slices at the gateway
 //	server.go        retains a voter's decided entries, and answers fetches
-//	relay.go         routes commits and schedules frames; relaydriver.go drives it
-//	framesender.go   compresses and sends them
+//	relay.go         routes commits and schedules frames; relaydriver.go drives one for each partition of the subscribers
 //	subscription.go  keeps a node's window and renews its subscription; client.go drives it
 //	tail.go          reads the stream for an index builder
-//	fetcher.go       fills gaps, and replaces a relay that does not answer
+//	fetcher.go       fills gaps, hedges a late frame, and replaces a relay that does not answer
 //
 // Invariants:
 //   - A page or a frame lists every commit in (after, through] that writes into its ranges. It may list others.

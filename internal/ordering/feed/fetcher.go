@@ -19,10 +19,8 @@ import (
 const (
 	// substituteDuration is how long a node follows another voter after its relay failed.
 	substituteDuration = 3 * time.Second
-	// That voter lacks many of the node's slices. So currentProbeCount frames that show the relay to be current end a
-	// substitution, or repeatedProbeCount if it began within substituteDuration of the previous one.
-	currentProbeCount  = 3
-	repeatedProbeCount = 12
+	// catchUpAllowance postpones the hedge of a fetch that only fills a gap.
+	catchUpAllowance = time.Second
 	// Each change of relay sends all of the node's ranges, and empties its window. If all voters are congested, the
 	// fastest is a random one, so the changes are limited.
 	substitutionBurstCount = 3
@@ -39,71 +37,70 @@ type fetcher struct {
 	mutex               sync.Mutex
 	substitute          topology.NodeID
 	substituteUntil     time.Time
-	remainingProbeCount int
 	substitutionLimiter *rate.Limiter
 }
 
 func (f *fetcher) beginSubstitution(id topology.NodeID) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if !f.substitutionLimiter.Allow() {
-		return
+	if f.substitutionLimiter.Allow() {
+		f.substitute, f.substituteUntil = id, time.Now().Add(substituteDuration)
 	}
-	if f.remainingProbeCount = currentProbeCount; time.Now().Before(f.substituteUntil) {
-		f.remainingProbeCount = repeatedProbeCount
-	}
-	f.substitute, f.substituteUntil = id, time.Now().Add(substituteDuration)
 }
 
-func (f *fetcher) recordCurrentProbe() {
-	f.mutex.Lock()
-	defer f.mutex.Unlock()
-	if f.remainingProbeCount == 1 {
-		f.substitute = 0
+// fetchPage asks a further voter after each failure, and whenever the last one is late. It begins with the node's
+// relay, unless that has failed: the voter that answers then replaces it. It does not verify Content.
+func (f *fetcher) fetchPage(ctx context.Context, read Request, hasRelayFailed bool) (Page, error) {
+	state := f.env.View.GetState()
+	relayID, voters := f.chooseRelay(state), f.orderVoters(state)
+	if hasRelayFailed && voters[0] == relayID {
+		voters = append(voters[1:], relayID)
 	}
-	f.remainingProbeCount = max(f.remainingProbeCount-1, 0)
-}
-
-// fetchPage asks the node's relay, and a further voter after each failure, or once that is late and hedgeDelay has passed. It does not verify Content.
-func (f *fetcher) fetchPage(ctx context.Context, read Request, hedgeDelay time.Duration) (Page, error) {
-	state, after := f.env.View.GetState(), read.After
-	if after+maxScannedCommitCount < state.Watermarks.Version {
-		// Such a fetch waits for its turn, and a hedge would only add to the backlog of another voter.
-		hedgeDelay = catchUpHedgeDelay
+	var allowance time.Duration
+	if !hasRelayFailed && !read.isAwaiting() || read.After+maxScannedCommitCount < state.Watermarks.Version {
+		// Such a fetch may wait for its turn, and a hedge would only add to the backlog of another voter.
+		allowance = catchUpAllowance
 	}
-	relayID, voters, ranges := f.chooseRelay(state), f.orderVoters(state), f.nameRanges(read.Ranges)
-	request := &feedpb.FetchRequest{
-		// The next version serves every waiter, since the page ends at the voter's newest.
-		After: after, AwaitedVersion: min(read.AwaitedVersion, after+1),
-		NeedsBundles: voters[0] != f.env.NodeID,
-	}
-	type answer struct {
-		*feedpb.FetchResponse
-		voterIndex int
-	}
-	result, err := hedge.Run(ctx, &f.hedges, len(voters), max(0, hedgeDelay-f.hedges.GetDelay()), func(ctx context.Context, index int) (answer, error) {
-		response, err := f.callVoter(ctx, voters[index], request, ranges)
-		if err == nil && response.Through <= after && after < state.Watermarks.Version {
-			err = errcode.New(errcode.Unavailable, "voter %d has not reached version %d", voters[index], state.Watermarks.Version)
-		}
-		return answer{response, index}, err
+	answer, err := hedge.Run(ctx, &f.hedges, len(voters), allowance, func(ctx context.Context, index int) (voterAnswer, error) {
+		return f.askVoter(ctx, voters[index], read)
 	})
 	if err != nil {
-		return Page{}, errcode.New(errcode.Unavailable, "no voter serves the feed after version %d: %v", after, err)
+		return Page{}, errcode.New(errcode.Unavailable, "no voter serves the feed after version %d: %v", read.After, err)
 	}
-	if id := voters[result.voterIndex]; id != relayID {
-		f.beginSubstitution(id)
+	if voters[0] != relayID && answer.voterID != relayID {
+		f.beginSubstitution(answer.voterID)
 	}
-	if result.Through > after {
-		f.env.View.Observed.Observe(topology.CommitPosition{Version: result.Through, Term: result.Term, LogIndex: result.LogIndex})
+	return answer.page, answer.err
+}
+
+// voterAnswer has an err that another voter would return too.
+type voterAnswer struct {
+	voterID topology.NodeID
+	page    Page
+	err     error
+}
+
+// askVoter fetches the next page from one voter. It fails if that voter is behind.
+func (f *fetcher) askVoter(ctx context.Context, id topology.NodeID, read Request) (voterAnswer, error) {
+	after, knownVersion := read.After, f.env.View.GetState().Watermarks.Version
+	// The next version serves every waiter, since the page ends at the voter's newest.
+	request := &feedpb.FetchRequest{After: after, AwaitedVersion: min(read.AwaitedVersion, after+1), NeedsBundles: id != f.env.NodeID}
+	response, err := f.callVoter(ctx, id, request, f.nameRanges(read.Ranges))
+	switch {
+	case err != nil:
+		return voterAnswer{}, err
+	case response.Through > after:
+		f.env.View.Observed.Observe(topology.CommitPosition{Version: response.Through, Term: response.Term, LogIndex: response.LogIndex})
+	case after < knownVersion:
+		return voterAnswer{}, errcode.New(errcode.Unavailable, "voter %d has not reached version %d", id, knownVersion)
 	}
-	if result.IsTruncated {
+	if response.IsTruncated {
 		truncated := errcode.New(errcode.JournalTruncated, "the feed no longer has the commits after version %d", after)
-		truncated.OldestVersion = result.Through
-		return Page{}, truncated
+		truncated.OldestVersion = response.Through
+		return voterAnswer{voterID: id, err: truncated}, nil
 	}
-	commits, err := decodeCommits(result.Commits, result.Bundles)
-	return Page{Commits: commits, Through: result.Through}, err
+	commits, err := decodeCommits(response.Commits, response.Bundles)
+	return voterAnswer{id, Page{Commits: commits, Through: response.Through}, err}, nil
 }
 
 // getAssignedRelay returns the node's own relay or its substitute.

@@ -3,6 +3,7 @@ package feed
 import (
 	"math/rand/v2"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -54,7 +55,7 @@ func newStreamModel(t *testing.T, seed uint64) *streamModel {
 		server: NewServer(), log: testLog{}, writeKeys: map[keyspace.Version][]string{}, bundles: map[keyspace.Version][]byte{},
 	}
 	for index := range m.relays {
-		m.relays[index] = newRelay()
+		m.relays[index] = newRelay(new(atomic.Int64))
 	}
 	for id := range m.streams {
 		m.streams[id] = &subscription{nodeID: topology.NodeID(id), id: 1, maxWindowBytes: 100 << m.random.IntN(9)}
@@ -262,7 +263,7 @@ func (m *streamModel) injectFault(relayIndex int, reader *modelReader) {
 	case 2:
 		m.sources[reader.stream.nodeID].relayID = topology.NodeID(relayIndex)
 	case 3:
-		m.relays[relayIndex] = newRelay()
+		m.relays[relayIndex] = newRelay(new(atomic.Int64))
 		m.relays[relayIndex].skipTo(m.server.version - m.random.Uint64N(min(m.server.version, 4)+1))
 	default:
 		m.now = m.now.Add(subscriptionTimeout)

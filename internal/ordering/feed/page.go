@@ -3,6 +3,7 @@ package feed
 import (
 	"encoding/binary"
 	"fmt"
+	"sync"
 
 	"github.com/klauspost/compress/s2"
 
@@ -87,6 +88,18 @@ func readFrameEntry(reader *codec.Reader) (commit Commit, filterMask uint64) {
 	commit, filterMask = readCommit(reader), reader.ReadUvarint()
 	commit.Content = reader.ReadBytes()
 	return commit, filterMask
+}
+
+var entryBufferPool = sync.Pool{New: func() any { return new([]byte) }}
+
+func acquireEntryBuffer() []byte { return *entryBufferPool.Get().(*[]byte) }
+
+// compressEntries replaces the entries of frame with their S2 block, and recycles their buffer.
+func compressEntries(frame *feedpb.Frame) {
+	buffer := frame.Entries[:0]
+	if frame.Entries = s2.Encode(nil, frame.Entries); cap(buffer) > 0 && cap(buffer) <= 2*fullFrameBytes {
+		entryBufferPool.Put(&buffer)
+	}
 }
 
 func decompressEntries(block []byte) ([]byte, error) {

@@ -2,6 +2,7 @@ package feed
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
@@ -49,7 +50,9 @@ type outgoingFrame struct {
 type relay struct {
 	version     keyspace.Version
 	subscribers map[topology.NodeID]*subscriber
-	index       rangeIndex
+	// totalCount counts the subscribers of all partitions of the voter.
+	totalCount *atomic.Int64
+	index      rangeIndex
 	// finished has the frames that requests have caused.
 	finished []outgoingFrame
 	// slicer has the bundle of the commit that is being routed, and recipients has its subscribers.
@@ -83,7 +86,9 @@ type subscriber struct {
 	unrenewedBytes int
 }
 
-func newRelay() *relay { return &relay{subscribers: map[topology.NodeID]*subscriber{}} }
+func newRelay(totalCount *atomic.Int64) *relay {
+	return &relay{subscribers: map[topology.NodeID]*subscriber{}, totalCount: totalCount}
+}
 
 // handleRequest creates, changes or renews a subscription.
 func (r *relay) handleRequest(request *feedpb.SubscribeRequest, now time.Time) {
@@ -97,6 +102,7 @@ func (r *relay) handleRequest(request *feedpb.SubscribeRequest, now time.Time) {
 		r.removeSubscriber(request.NodeId)
 		own = &subscriber{id: request.SubscriptionId, after: r.version}
 		r.subscribers[request.NodeId] = own
+		r.totalCount.Add(1)
 	}
 	if request.Generation > own.generation {
 		if own.after < r.version {
@@ -131,6 +137,7 @@ func (r *relay) removeSubscriber(id topology.NodeID) {
 			r.index.setRanges(route, nil)
 		}
 		delete(r.subscribers, id)
+		r.totalCount.Add(-1)
 	}
 }
 
@@ -230,7 +237,7 @@ func (r *relay) getFrameInterval(s *subscriber) time.Duration {
 		s.pendingCommitCount >= fullFrameCommitCount || len(s.pendingEntries) >= fullFrameBytes:
 		return 0
 	case s.pendingCommitCount > 0:
-		return min(max(commitInterval, time.Duration(len(r.subscribers))*subscriberInterval), progressInterval)
+		return min(max(commitInterval, time.Duration(r.totalCount.Load())*subscriberInterval), progressInterval)
 	case isAdvancing || s.wasAdvancing:
 		return progressInterval
 	default:

@@ -2,8 +2,8 @@ package feed
 
 import (
 	"context"
-	"slices"
-	"sync"
+	"runtime"
+	"sync/atomic"
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/lifetime"
@@ -11,16 +11,19 @@ import (
 	"github.com/palisade-docs/quire/internal/ordering/feed/feedpb"
 )
 
-// maxQueuedRequestCount bounds the subscription requests that await the driver. Further ones are dropped.
-const maxQueuedRequestCount = 4096
+const (
+	// maxQueuedRequestCount bounds the subscription requests that await a driver. Further ones are dropped.
+	maxQueuedRequestCount = 4096
+	// A voter has a partition for each processor, up to maxPartitionCount.
+	maxPartitionCount = 8
+	// Runs of partitionIDCount node ids share a partition. Each partition searches for every write, so a small cluster uses one.
+	partitionIDCount = 64
+)
 
-// maxLoadedEntryCount bounds the entries of a backlog that are loaded in parallel.
-const maxLoadedEntryCount = 4
-
-// relayDriver connects a relay to the network and the clock. Only routeBatches knows that its source is a voter.
+// relayDriver connects the relay of one partition of a voter's subscribers to the network and the clock.
+// Partitions share only the parsed entries, so each routes, compresses and sends at its own pace.
 type relayDriver struct {
-	tasks       *lifetime.Group
-	sender      *frameSender
+	env         environment.Environment
 	relay       *relay
 	source      *Server
 	log         Log
@@ -30,19 +33,20 @@ type relayDriver struct {
 
 // StartRelay pushes the commits of s to the nodes that subscribe, until stop is called.
 func (s *Server) StartRelay(env environment.Environment, log Log, findBundles BundleCache) (stop func()) {
-	tasks := lifetime.NewGroup()
-	driver := &relayDriver{
-		tasks: tasks, sender: startFrameSender(env, tasks), relay: newRelay(), source: s, log: log, findBundles: findBundles,
-		requests: make(chan *feedpb.SubscribeRequest, maxQueuedRequestCount),
+	tasks, subscriberCount := lifetime.NewGroup(), new(atomic.Int64)
+	drivers := make([]*relayDriver, min(runtime.GOMAXPROCS(0), maxPartitionCount))
+	for index := range drivers {
+		drivers[index] = &relayDriver{
+			env: env, relay: newRelay(subscriberCount), source: s, log: log, findBundles: findBundles, requests: make(chan *feedpb.SubscribeRequest, maxQueuedRequestCount),
+		}
+		tasks.Start(drivers[index].runRelay)
 	}
-	requests := driver.requests
 	subscribeMethod.HandleInOrder(env.Server, func(request *feedpb.SubscribeRequest) {
 		select {
-		case requests <- request:
+		case drivers[request.NodeId/partitionIDCount%uint64(len(drivers))].requests <- request:
 		default:
 		}
 	})
-	tasks.Start(driver.runRelay)
 	return tasks.Stop
 }
 
@@ -59,7 +63,7 @@ func (d *relayDriver) runRelay(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		advanced = d.routeBatches(ctx)
+		advanced = d.routeBatches()
 		if request != nil {
 			now := time.Now()
 			d.relay.handleRequest(request, now)
@@ -67,7 +71,7 @@ func (d *relayDriver) runRelay(ctx context.Context) {
 				d.relay.handleRequest(<-d.requests, now)
 			}
 		}
-		timer.Reset(d.sendFrames(ctx))
+		timer.Reset(d.sendFrames())
 		if len(d.relay.subscribers) == 0 {
 			advanced = nil
 		}
@@ -75,67 +79,41 @@ func (d *relayDriver) runRelay(ctx context.Context) {
 }
 
 // routeBatches brings the relay to the version of the source, and returns a channel that is closed when that changes.
-func (d *relayDriver) routeBatches(ctx context.Context) <-chan struct{} {
+func (d *relayDriver) routeBatches() <-chan struct{} {
 	batches, floor, version, advanced := d.source.watchBatches()
 	if d.relay.version < floor || d.relay.version > version || len(d.relay.subscribers) == 0 {
 		d.relay.skipTo(version)
 	}
-	routedBytes := 0
-	for chunk := range slices.Chunk(batches[findFirstAbove(batches, d.relay.version):], maxLoadedEntryCount) {
-		for index, getEntry := range d.startLoads(chunk) {
-			entry, byteCount := getEntry()
-			if entry.commits == nil {
-				d.relay.skipTo(chunk[index].getLastVersion())
-				continue
+	routedBytes, needsBundles := 0, d.relay.needsBundles()
+	for _, batch := range batches[findFirstAbove(batches, d.relay.version):] {
+		entry, isCached := batch.getDecidedEntry()
+		if !isCached {
+			d.relay.skipTo(batch.getLastVersion())
+			continue
+		}
+		if needsBundles {
+			for index, bundle := range d.findBundles(listBundleRefs(entry.commits)) {
+				entry.commits[index].Content, routedBytes = bundle, routedBytes+len(bundle)
 			}
-			d.relay.routeEntry(entry)
-			// A backlog would otherwise become one frame, with bundles for only its first commits.
-			if routedBytes += byteCount; routedBytes >= fullFrameBytes {
-				routedBytes = 0
-				d.sendFrames(ctx)
-			}
+		}
+		d.relay.routeEntry(entry)
+		// A backlog would otherwise become one frame, with bundles for only its first commits.
+		if routedBytes += len(entry.commits) * minCommitBytes; routedBytes >= fullFrameBytes {
+			routedBytes = 0
+			d.sendFrames()
 		}
 	}
 	d.relay.advanceTo(version)
 	return advanced
 }
 
-// startLoads returns, for each of batches, a function that waits for loadEntry. The first load runs in its caller.
-func (d *relayDriver) startLoads(batches []*decidedBatch) []func() (decidedEntry, int) {
-	loads := make([]func() (decidedEntry, int), len(batches))
-	needsBundles, needsSpans := d.relay.needsBundles(), d.relay.index.rangeCount > 0
-	for index, batch := range batches {
-		load := sync.OnceValues(func() (decidedEntry, int) { return d.loadEntry(batch, needsBundles, needsSpans) })
-		if loads[index] = load; index > 0 && needsSpans {
-			d.tasks.Start(func(context.Context) { load() })
-		}
-	}
-	return loads
-}
-
-// loadEntry returns an entry without commits if batch was evicted.
-func (d *relayDriver) loadEntry(batch *decidedBatch, needsBundles, needsSpans bool) (entry decidedEntry, byteCount int) {
-	entry, isCached := batch.getDecidedEntry()
-	if isCached && needsSpans {
-		entry.getSpans()
-	}
-	if isCached && needsBundles {
-		for index, bundle := range d.findBundles(listBundleRefs(entry.commits)) {
-			entry.commits[index].Content, byteCount = bundle, byteCount+len(bundle)
-		}
-	}
-	return entry, byteCount + len(entry.commits)*minCommitBytes
-}
-
-// sendFrames sends the frames that are due.
-func (d *relayDriver) sendFrames(ctx context.Context) (nextDelay time.Duration) {
+// sendFrames sends the frames that are due. It ignores errors: a subscriber detects a dropped frame by a gap or a timeout.
+func (d *relayDriver) sendFrames() (nextDelay time.Duration) {
 	frames, nextDelay := d.relay.takeFrames(time.Now())
-	if len(frames) > 0 {
-		term, logIndex := d.log.GetCommitPosition()
-		for _, outgoing := range frames {
-			outgoing.frame.Term, outgoing.frame.LogIndex = term, logIndex
-			d.sender.enqueueFrame(ctx, outgoing)
-		}
+	for _, outgoing := range frames {
+		outgoing.frame.Term, outgoing.frame.LogIndex = d.log.GetCommitPosition()
+		compressEntries(outgoing.frame)
+		_ = frameMethod.Send(d.env.Peers.GetPeer(outgoing.nodeID), outgoing.frame)
 	}
 	return nextDelay
 }

@@ -2,7 +2,9 @@ package feed
 
 import (
 	"context"
+	"runtime"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -15,6 +17,7 @@ import (
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/ordering/feed/feedpb"
+	"github.com/palisade-docs/quire/internal/rpc/hedge"
 	"github.com/palisade-docs/quire/internal/rpc/transport"
 )
 
@@ -127,13 +130,13 @@ func TestFramesAreSpacedUnlessAReaderWaits(t *testing.T) {
 }
 
 func TestSilentRelayIsReplaced(t *testing.T) {
-	for timeout, request := range map[time.Duration]Request{awaitedTimeout: {AwaitedVersion: 3}, promptTimeout: {PromptRanges: subscribedRanges}, progressInterval + overdueTimeout: {}} {
+	for timeout, request := range map[time.Duration]Request{awaitedTimeout: {PromptRanges: subscribedRanges}, progressInterval + overdueTimeout: {}} {
 		runStreamTest(t, func(_ *testing.T, f *streamFixture) {
 			f.publishCommit("a/x")
 			f.readPage(Request{})
-			f.cluster.Network.SetBlocked(environmenttest.GetAddress(ownRelayID), environmenttest.GetAddress(subscriberID), true)
+			f.setRelayBlocked(true)
 			f.publishCommit("a/x")
-			f.requireCurrentPage(request, 1, timeout+urgentHedgeDelay)
+			f.requireCurrentPage(request, 1, timeout)
 			f.requireCurrentPage(Request{}, 0, 0)
 			f.publishCommit("a/x")
 			f.requireCurrentPage(Request{}, 1, commitInterval)
@@ -141,15 +144,75 @@ func TestSilentRelayIsReplaced(t *testing.T) {
 	}
 }
 
+func (f *streamFixture) setRelayBlocked(isBlocked bool) {
+	f.cluster.Network.SetBlocked(environmenttest.GetAddress(ownRelayID), environmenttest.GetAddress(subscriberID), isBlocked)
+}
+
+// awaitCommits teaches the subscriber that its demands take no time.
+func (f *streamFixture) awaitCommits() {
+	for range 500 {
+		f.publishCommit("a/x")
+		f.requireCurrentPage(Request{AwaitedVersion: f.version}, 1, 0)
+	}
+}
+
+func (f *streamFixture) requireRelay(expectedID topology.NodeID) {
+	f.t.Helper()
+	if actualID := f.client.subscription.source.relayID; actualID != expectedID {
+		f.t.Fatalf("the node follows relay %d, expected %d", actualID, expectedID)
+	}
+}
+
+func TestStalledRelayDelaysAWaitingReaderByOneHedge(t *testing.T) {
+	for stallDuration, expectedID := range map[time.Duration]topology.NodeID{awaitedTimeout / 2: ownRelayID, 2 * awaitedTimeout: otherRelayID} {
+		runStreamTest(t, func(t *testing.T, f *streamFixture) {
+			f.awaitCommits()
+			f.setRelayBlocked(true)
+			for startTime := time.Now(); time.Since(startTime) < stallDuration; time.Sleep(time.Millisecond) {
+				f.publishCommit("a/x")
+				if page, elapsed := f.readPage(Request{AwaitedVersion: f.version}); page.Through != f.version || elapsed > hedge.MinDelay {
+					t.Fatalf("the page ends at version %d after %v, expected %d within %v", page.Through, elapsed, f.version, hedge.MinDelay)
+				}
+			}
+			f.requireRelay(expectedID)
+			f.setRelayBlocked(false)
+			for startTime := time.Now(); time.Since(startTime) < 2*substituteDuration; {
+				f.readPage(Request{})
+			}
+			f.requireRelay(ownRelayID)
+		})
+	}
+}
+
+func TestFramesOfALaggingRelayDoNotPostponeTheHedge(t *testing.T) {
+	runStreamTest(t, func(_ *testing.T, f *streamFixture) {
+		const lagCount = 20
+		f.awaitCommits()
+		lagging, laggingVersion, tasks := f.servers[ownRelayID], f.version, lifetime.NewGroup()
+		defer tasks.Stop()
+		delete(f.servers, ownRelayID)
+		for range lagCount {
+			f.publishCommit("a/x")
+		}
+		tasks.Start(func(ctx context.Context) {
+			for lifetime.Sleep(ctx, hedge.MinDelay/3) {
+				laggingVersion++
+				testLog{}.publishCommit(lagging, laggingVersion, "a/x")
+			}
+		})
+		f.requireCurrentPage(Request{AwaitedVersion: f.version}, lagCount, hedge.MinDelay)
+	})
+}
+
 func TestNewPromptsDoNotPostponeTheReplacementOfARelay(t *testing.T) {
 	runStreamTest(t, func(t *testing.T, f *streamFixture) {
-		f.cluster.Network.SetBlocked(environmenttest.GetAddress(ownRelayID), environmenttest.GetAddress(subscriberID), true)
+		f.setRelayBlocked(true)
 		f.publishCommit("a/x")
 		promptAdded, tasks := lifetime.NewSignal(), lifetime.NewGroup()
 		defer tasks.Stop()
 		tasks.StartPeriodic(7*time.Millisecond, func(context.Context) { promptAdded.Send() })
 		for startTime := time.Now(); f.after < f.version; {
-			if f.readPage(Request{PromptRanges: subscribedRanges, PromptAdded: promptAdded}); time.Since(startTime) > promptTimeout+urgentHedgeDelay {
+			if f.readPage(Request{PromptRanges: subscribedRanges, PromptAdded: promptAdded}); time.Since(startTime) > awaitedTimeout {
 				t.Fatalf("the reader is at version %d after %v, expected %d", f.after, time.Since(startTime), f.version)
 			}
 		}
@@ -209,7 +272,7 @@ func TestTailSharesTheStreamWithinOneHistory(t *testing.T) {
 }
 
 func TestSubscriberThatDoesNotReadCostsBoundedBytes(t *testing.T) {
-	r, now, bundle, sentBytes := newRelay(), time.Unix(1e9, 0), make([]byte, fullFrameBytes/4), 0
+	r, now, bundle, sentBytes := newRelay(new(atomic.Int64)), time.Unix(1e9, 0), make([]byte, fullFrameBytes/4), 0
 	filter := &feedpb.Filter{Ranges: topology.EncodeRangeSet(keyspace.NewRangeSet(keyspace.FullRange)), IsDeferred: true}
 	r.handleRequest(&feedpb.SubscribeRequest{SubscriptionId: 1, Generation: 1, Filters: []*feedpb.Filter{filter}, NeedsBundles: true}, now)
 	for version := range keyspace.Version(1000) {
@@ -254,7 +317,7 @@ func TestTailContinuesAcrossAChangeOfRelay(t *testing.T) {
 	runStreamTest(t, func(t *testing.T, f *streamFixture) {
 		tail := f.client.NewTail()
 		tail.ReadPage(t.Context(), subscribedRanges, 1, maxAttachedBytes)
-		f.cluster.Network.SetBlocked(environmenttest.GetAddress(ownRelayID), environmenttest.GetAddress(subscriberID), true)
+		f.setRelayBlocked(true)
 		f.publishCommit("a/x")
 		f.readPage(Request{})
 		page, isAvailable := tail.ReadPage(t.Context(), subscribedRanges, 1, maxAttachedBytes)
@@ -270,18 +333,28 @@ func TestTailContinuesAcrossAChangeOfRelay(t *testing.T) {
 	})
 }
 
-func TestNodeReturnsEarlyToARelayThatFailedOnce(t *testing.T) {
-	runStreamTest(t, func(t *testing.T, f *streamFixture) {
-		for _, expectedID := range []topology.NodeID{ownRelayID, otherRelayID} {
-			for index := range 20 {
-				f.cluster.Network.SetBlocked(environmenttest.GetAddress(ownRelayID), environmenttest.GetAddress(subscriberID), index < 2)
-				f.publishCommit("a/x")
-				if f.readPage(Request{}); index == 1 && f.client.subscription.source.relayID != otherRelayID {
-					t.Fatal("the node has not replaced its silent relay")
-				}
+func TestBlockedPartitionDelaysNoOther(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
+	synctest.Test(t, func(t *testing.T) {
+		const blockedID, otherID = 2, partitionIDCount + 2
+		cluster := environmenttest.NewCluster(t, &topologypb.ClusterMap{Nodes: []*topologypb.Node{{Id: 1, IsVoter: true}, {Id: blockedID}, {Id: otherID}}})
+		server, released := NewServer(), make(chan struct{})
+		server.Reset(1)
+		var callCount atomic.Int64
+		defer server.StartRelay(cluster.Environments[1], testLog{}, func([]object.BundleRef) [][]byte {
+			if callCount.Add(1) == 1 {
+				<-released
 			}
-			if actual := f.client.subscription.source.relayID; actual != expectedID {
-				t.Errorf("the node follows relay %d, expected %d", actual, expectedID)
+			return nil
+		})()
+		defer close(released)
+		for index, id := range []topology.NodeID{blockedID, otherID} {
+			client, version := NewClient(cluster.Environments[id], nil), keyspace.Version(index+2)
+			_, _ = client.ReadPage(t.Context(), Request{Ranges: subscribedRanges, After: version - 1})
+			testLog{}.publishCommit(server, version, "a/x")
+			page, result := client.readStream(t.Context(), &client.replicaReader, Request{Ranges: subscribedRanges, After: version - 1, AwaitedVersion: version}, maxAttachedBytes)
+			if (result == resultPage && page.Through == version) != (id == otherID) {
+				t.Errorf("node %d read %+v with result %d", id, page, result)
 			}
 		}
 	})

@@ -53,7 +53,7 @@ func (t *Tail) ReadPage(ctx context.Context, ranges keyspace.RangeSet, after key
 func (t *Tail) fetchPage(ctx context.Context, request Request, result streamResult) (page Page, isAvailable bool) {
 	ctx, cancel := context.WithTimeout(ctx, repairTimeout)
 	defer cancel()
-	page, err := t.client.fetcher.fetchPage(ctx, request, max(getHedgeDelay(request, result), overdueTimeout))
+	page, err := t.client.fetcher.fetchPage(ctx, request, result == resultFailure)
 	// An empty page must follow a wait, as a failure of the stream does.
 	isAvailable = err == nil && (page.Through > request.After || result == resultFailure)
 	return t.client.finishPage(page, request), isAvailable && t.historyID == t.client.env.View.GetState().Map.GetIndexDropID()
