@@ -1,6 +1,8 @@
 package topology
 
 import (
+	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"sync"
@@ -91,6 +93,21 @@ func newSingleView(initialMap *Map, observed *PositionTracker) *View {
 
 // GetState returns the latest State.
 func (v *View) GetState() *State { return v.state.Load() }
+
+// WaitForLogTimeAbove returns watermarks that include every log entry of logTimeMs or earlier.
+func (v *View) WaitForLogTimeAbove(ctx context.Context, logTimeMs uint64) (*topologypb.Watermarks, error) {
+	for {
+		state := v.GetState()
+		if state.Watermarks.LogTimeMs > logTimeMs {
+			return state.Watermarks, nil
+		}
+		select {
+		case <-state.Superseded:
+		case <-ctx.Done():
+			return nil, fmt.Errorf("the watermarks have log time %d ms, expected over %d: %w", state.Watermarks.LogTimeMs, logTimeMs, ctx.Err())
+		}
+	}
+}
 
 // SetMap publishes newMap if its epoch is above the current one.
 func (v *View) SetMap(newMap *Map) {

@@ -116,6 +116,9 @@ func (t *erasureTracker) describeUnsweptChunks(state *topology.State) string {
 	if slices.Min(append([]uint64{topology.GetSweepFloor(marks)}, marks.HeldEpochs...)) < t.pending.epochBound {
 		return "the end of earlier upload leases"
 	}
+	if getHoldBound(marks, marks.Version) > 0 {
+		return "the end of a backup"
+	}
 	if slices.ContainsFunc(state.Map.BlobGroups, func(group *topologypb.BlobGroup) bool { return group.MoveEpoch != 0 || len(group.PendingHandoffs) > 0 }) {
 		return "the end of the moves of blob groups"
 	}
@@ -124,7 +127,7 @@ func (t *erasureTracker) describeUnsweptChunks(state *topology.State) string {
 
 // endCycle passes selected, a result of selectBarrier, if its cycle has swept every holder.
 func (t *erasureTracker) endCycle(selected *barrier, result cycleResult, state *topology.State) {
-	if selected != nil && selected == t.selectBarrier(state) && result.err == nil && result.difference == "" && len(result.missedHolders) == 0 {
+	if selected != nil && selected == t.selectBarrier(state) && result.err == nil && result.difference == "" && len(result.missedHolders) == 0 && result.holdBound == 0 {
 		t.pending, t.passed = nil, selected
 	}
 }

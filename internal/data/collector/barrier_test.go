@@ -56,6 +56,8 @@ func TestBarrierNeedsEveryMemberAndACompleteSweep(t *testing.T) {
 		"purge in the current ms": func(s *barrierScenario) { s.state.Watermarks.CommitTimeMs = 1000 },
 		"open lease":              func(s *barrierScenario) { s.state.Watermarks.LeaseFloor = 7 },
 		"held epoch":              func(s *barrierScenario) { s.state.Watermarks.HeldEpochs = []uint64{7, 8} },
+		"hold of a backup":        func(s *barrierScenario) { s.state.Watermarks.Holds = []*topologypb.Pin{{Version: 4, EpochBound: 7}} },
+		"hold during the sweep":   func(s *barrierScenario) { s.result.holdBound = 7 },
 		"moving group":            func(s *barrierScenario) { s.state.Map.BlobGroups[0].MoveEpoch = 1 },
 		"failed cycle":            func(s *barrierScenario) { s.result.err = errors.New("injected failure") },
 		"different replicas":      func(s *barrierScenario) { s.result.difference = "different" },

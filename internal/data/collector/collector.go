@@ -2,6 +2,7 @@ package collector
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -137,7 +138,8 @@ func (c *Collector) DescribeStatus() (problems, notices []string) {
 	if c.schedule.difference != "" {
 		problems = []string{c.schedule.difference}
 	}
-	return problems, append(c.schedule.listNotices(), c.schedule.erasures.listNotices(c.config.View.GetState())...)
+	state := c.config.View.GetState()
+	return problems, slices.Concat(c.schedule.listNotices(), c.schedule.erasures.listNotices(state), listHoldNotices(state))
 }
 
 func (c *Collector) handleHint(_ context.Context, request *collectorpb.HintRequest) (*collectorpb.Empty, error) {

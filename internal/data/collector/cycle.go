@@ -53,6 +53,8 @@ type cycle struct {
 type cycleResult struct {
 	err         error
 	hasTimedOut bool
+	// holdBound is 0, or the epoch below which the holds of backups have kept all chunks.
+	holdBound uint64
 	// missedHolders did not finish the sweep.
 	missedHolders []topology.NodeID
 	// maxScannedBytes is the work of the largest mark task.
@@ -75,6 +77,9 @@ func (c *Collector) runCycle(ctx context.Context, state *topology.State, timeout
 	}()
 	result := &current.result
 	if result.err = current.runPinned(ctx, current.markShards); result.err == nil {
+		result.holdBound, result.err = current.readHoldBound(ctx)
+	}
+	if result.err == nil {
 		if current.repairDifferences(ctx); result.difference == "" {
 			result.missedHolders, result.err = current.sweepGroups(ctx)
 		}
@@ -188,7 +193,7 @@ func (c *cycle) sweepGroups(ctx context.Context) (missedHolders []topology.NodeI
 	for sweeperIndex, sweeper := range c.markTasks {
 		sweepers.Go(func() error {
 			for taskIndex := sweeperIndex; taskIndex < taskCount; taskIndex += len(c.markTasks) {
-				request := &collectorpb.SweepRequest{CycleId: c.id, LeaseFloor: topology.GetSweepFloor(c.marks), Tasks: c.markTasks, HeldEpochs: c.marks.HeldEpochs}
+				request := &collectorpb.SweepRequest{CycleId: c.id, LeaseFloor: topology.GetSweepFloor(c.marks), Tasks: c.markTasks, HeldEpochs: addEpochsBelow(c.marks.HeldEpochs, c.result.holdBound)}
 				request.AuditFloor = c.marks.CheckedLeaseEpoch
 				for index := taskIndex; index < len(groups); index += taskCount {
 					request.GroupIds = append(request.GroupIds, groups[index].Id)

@@ -16,5 +16,6 @@
 //   - A group is swept only with the complete marks of ranges that cover the key space.
 //   - A chunk stays if any replica marks it. Unless a shard has one replica, at least two have scanned each of its keys,
 //     so a replica that wrongly lacks a descriptor deletes nothing.
+//   - No sweep deletes a chunk of a version that a backup holds (hold.go).
 //   - Hints and their estimates decide when a cycle runs, never what it deletes.
 package collector

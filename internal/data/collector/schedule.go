@@ -136,7 +136,7 @@ func (s *schedule) isDue(state *topology.State, now time.Time) bool {
 	if sweepFloor == 0 || now.Before(s.earliest) {
 		return false
 	}
-	return !now.Before(s.latest) || s.erasures.selectBarrier(state) != nil || s.hasEnoughGarbage(state) ||
+	return !now.Before(s.latest) || s.erasures.selectBarrier(state) != nil || s.hasEnoughGarbage(state) || getHoldBound(marks, marks.Version) < s.lastResult.holdBound ||
 		slices.ContainsFunc(s.missedHolders, func(id topology.NodeID) bool { return !state.IsDown(id) })
 }
 

@@ -52,6 +52,10 @@ var callLimits = map[string]callLimit{
 	api.Watch.GetName():          meteredCall,
 	api.ImportOutcomes.GetName(): meteredCall,
 
+	api.SetHold.GetName():           smallCall,
+	api.GetBodyReferences.GetName(): meteredCall,
+	api.ReadChunks.GetName():        meteredCall,
+
 	api.ListVersions.GetName():     pageCall,
 	api.ScanVersions.GetName():     pageCall,
 	api.ListChanges.GetName():      pageCall,

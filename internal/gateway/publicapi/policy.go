@@ -31,6 +31,11 @@ var policies = map[string]policy{
 	api.GetUsage.GetName():        policyUnaudited,
 	api.ListUsage.GetName():       policyUnaudited,
 
+	// The fences apply when a reference is issued.
+	api.GetBodyReferences.GetName(): policyUnaudited,
+	api.ReadChunks.GetName():        policyUnfenced | policyUnaudited,
+	api.SetHold.GetName():           policyUnfenced | policyUnaudited,
+
 	// resolveUnfencedVersions applies the fences to each key.
 	api.ResolveVersions.GetName():   policyUnfenced | policyUnaudited,
 	api.GetEndpoints.GetName():      policyUnfenced | policyUnaudited,

@@ -299,6 +299,8 @@ func (p fencedPrefix) overlapsRequest(request any) bool {
 			slices.ContainsFunc(request.Gets, func(get *quirev1.Get) bool { return p.containsKey(get.GetKey()) })
 	case *quirev1.ReadBodyRequest:
 		return p.containsKey(request.Key)
+	case *quirev1.GetBodyReferencesRequest:
+		return slices.ContainsFunc(request.Keys, p.containsKey)
 	case *quirev1.ConfirmSnapshotRequest:
 		return slices.ContainsFunc(request.Keys, p.containsKey)
 	case *quirev1.WatchRequest:

@@ -55,6 +55,11 @@ var rules = map[string]rule{
 	api.ExportOutcomes.GetName(): {rights: auth.RightRead, confineRequest: scope.refuseRequest},
 	api.ImportOutcomes.GetName(): {rights: auth.RightRead | auth.RightWrite, confineRequest: scope.refuseRequest},
 
+	// A hold delays the sweeps of all keys.
+	api.SetHold.GetName():           {rights: auth.RightRead, confineRequest: scope.refuseRequest},
+	api.GetBodyReferences.GetName(): {rights: auth.RightRead, confineRequest: scope.refuseRequest},
+	api.ReadChunks.GetName():        {rights: auth.RightRead, confineRequest: scope.refuseRequest},
+
 	api.GetRestoreFence.GetName(): {rights: auth.RightRead, confineRequest: scope.refuseRequest},
 	api.SetRestoreFence.GetName(): {rights: auth.RightRead | auth.RightWrite, confineRequest: scope.refuseRequest},
 

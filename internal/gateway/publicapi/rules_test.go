@@ -81,6 +81,7 @@ func TestEveryTextFieldOfAnObjectRequestIsReviewed(t *testing.T) {
 		"ExportHistoryRequest.start", "ImportHistoryRequest.page",
 		"ExportOutcomesRequest.cursor", "ImportOutcomesRequest.page", "GetRestoreFenceRequest.prefix", "SetRestoreFenceRequest.prefix", "SetRestoreFenceRequest.source",
 		"RestoreFence.prefix", "RestoreFence.source",
+		"Hold.id", "SignedChunk.token", "SignedChunk.key", "GetBodyReferencesRequest.hold_id", "GetBodyReferencesRequest.keys", "GetBodyReferencesRequest.read_ticket",
 	}
 	reviewed := slices.Concat(refusedForAPrefix, confined, boundedByConfinedField, scopedToPrincipal, content)
 	for name, method := range listMethods() {

@@ -83,6 +83,10 @@ func classifyRequest(principalName string, message any, requestBytes int) admiss
 		if key = message.Key; message.Length == 0 || message.Length > maxSmallCallBytes {
 			request.Class, request.IsTransfer, request.IsCostlyToRepeat = admission.ClassBulk, true, message.Offset > 0
 		}
+	case *quirev1.ReadChunksRequest:
+		request.Class, request.IsTransfer = admission.ClassBulk, true
+	case *quirev1.SetHoldRequest:
+		request.IsContinuation = message.Action != quirev1.SetHoldRequest_ACTION_CREATE
 	case *quirev1.UploadPartRequest:
 		request.IsTransfer = requestBytes > maxSmallCallBytes
 	case *quirev1.SearchRequest:
@@ -106,7 +110,7 @@ func estimateCost(message any, requestBytes, responseBytes int, latency time.Dur
 		if cost += time.Duration(len(message.Gets)+len(message.Lists)) * itemCost; len(message.Lists) == 0 {
 			byteCost = bodyByteCost
 		}
-	case *quirev1.ReadBodyRequest:
+	case *quirev1.ReadBodyRequest, *quirev1.ReadChunksRequest:
 		byteCost = bodyByteCost
 	case *quirev1.CommitRequest:
 		cost += commitCost + time.Duration(len(message.Reads))*itemCost
@@ -115,7 +119,7 @@ func estimateCost(message any, requestBytes, responseBytes int, latency time.Dur
 				cost += putCost
 			}
 		}
-	case *quirev1.PinSnapshotRequest, *quirev1.UnpinSnapshotRequest, *quirev1.RenewUploadRequest, *quirev1.ResolveOutcomeRequest:
+	case *quirev1.PinSnapshotRequest, *quirev1.SetHoldRequest, *quirev1.UnpinSnapshotRequest, *quirev1.RenewUploadRequest, *quirev1.ResolveOutcomeRequest:
 		cost += logEntryCost
 	case *quirev1.WatchRequest:
 		cost += watchCost

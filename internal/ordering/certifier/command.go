@@ -30,7 +30,7 @@ func (s *state) applyCommand(payload []byte) error {
 	case *certifierpb.Command_SetPin:
 		return s.setPin(kind.SetPin)
 	case *certifierpb.Command_RemovePin:
-		s.pins.RemovePin(kind.RemovePin.GetId())
+		s.removePin(kind.RemovePin.GetId())
 	case *certifierpb.Command_HoldLease:
 		return s.holdLease(kind.HoldLease)
 	case *certifierpb.Command_ChangeTokens:

@@ -43,7 +43,15 @@ func (s *state) removeExpiredPins() {
 			extended := *pin
 			extended.ExpiresAtMs = s.getExpiry(revertPinExtensionMs)
 			s.pins.SetPin(&extended)
+		} else if pin.IsHold() {
+			s.publishHolds()
 		}
+	}
+}
+
+func (s *state) removePin(id string) {
+	if s.pins.RemovePin(id); isHoldID(id) {
+		s.publishHolds()
 	}
 }
 
@@ -63,6 +71,8 @@ func (s *state) setPin(command *certifierpb.SetPin) error {
 		return errcode.New(errcode.InvalidArgument, "pin range has a bound longer than %d bytes", keyspace.MaxKeyBytes+1)
 	case pin.Version > marks.Version:
 		return errcode.New(errcode.InvalidArgument, "pin version %d is above the current version %d", pin.Version, marks.Version)
+	case command.GetIsHoldRenewal() || isHoldID(pin.ID) && s.pins.HasPin(pin.ID):
+		return s.renewHold(pin)
 	case pin.Version < marks.ReadFloor && !s.pins.IsCovered(pin):
 		err := errcode.New(errcode.SnapshotTooOld, "pin version %d is below the read floor %d", pin.Version, marks.ReadFloor)
 		err.OldestVersion = marks.ReadFloor
@@ -70,6 +80,8 @@ func (s *state) setPin(command *certifierpb.SetPin) error {
 			err.Message += errcode.PartialCoverageSuffix
 		}
 		return err
+	case isHoldID(pin.ID):
+		return s.createHold(pin)
 	case !s.pins.HasPin(pin.ID):
 		if err := s.checkPinLimit(pin.Owner); err != nil {
 			return err
@@ -100,7 +112,7 @@ func (s *state) checkPinLimit(owner string) error {
 func encodePins(pins iter.Seq2[string, *pintable.Pin]) (messages []*topologypb.Pin) {
 	for id, pin := range pins {
 		messages = append(messages, &topologypb.Pin{
-			Id: id, Owner: pin.Owner, Version: pin.Version, Range: topology.EncodeRange(pin.Range), ExpiresAtMs: pin.ExpiresAtMs,
+			Id: id, Owner: pin.Owner, Version: pin.Version, Range: topology.EncodeRange(pin.Range), ExpiresAtMs: pin.ExpiresAtMs, EpochBound: pin.EpochBound,
 		})
 	}
 	return messages
@@ -111,6 +123,7 @@ func decodePins(messages []*topologypb.Pin) *pintable.Table {
 	for _, message := range messages {
 		table.SetPin(&pintable.Pin{
 			ID: message.Id, Owner: message.Owner, Version: message.Version, Range: topology.DecodeRange(message.Range), ExpiresAtMs: message.ExpiresAtMs,
+			EpochBound: message.EpochBound,
 		})
 	}
 	return table

@@ -142,7 +142,7 @@ func (s *state) copyWatermarks() *topologypb.Watermarks {
 		ConflictFloor: marks.ConflictFloor, ReadFloor: marks.ReadFloor, FeedFloor: marks.FeedFloor,
 		BundleFloor: marks.BundleFloor, LeaseFloor: marks.LeaseFloor, OutcomeFloor: marks.OutcomeFloor,
 		UnheldLeaseFloor: marks.UnheldLeaseFloor, HeldEpochs: marks.HeldEpochs, CheckedLeaseEpoch: marks.CheckedLeaseEpoch,
-		JournalFloor: marks.JournalFloor, Pins: marks.Pins, LastGapEnd: marks.LastGapEnd,
+		JournalFloor: marks.JournalFloor, Pins: marks.Pins, Holds: marks.Holds, LastGapEnd: marks.LastGapEnd,
 		EntryTerm: marks.EntryTerm, TermEnds: marks.TermEnds, TokenRevision: marks.TokenRevision, QuotaVersion: marks.QuotaVersion,
 		RestoreFenceEpoch: s.Map.GetRestoreFenceEpoch(),
 	}

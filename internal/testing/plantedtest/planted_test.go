@@ -335,6 +335,36 @@ var defects = []defect{
 		"testing/retentiontest", "TestTreeReturnsAfterEveryNodeWasReplaced", `read the body of key`,
 	},
 	{
+		"sweep_held_chunks",
+		"data/collector/hold.go", "if hold.Version < version {", "if false {",
+		"testing/disktest", "TestHoldKeepsOnlyEarlierChunksAndNoVersion", `chunks were swept`,
+	},
+	{
+		"ignore_hold_created_during_scan",
+		"data/collector/hold.go", "return getHoldBound(marks, c.marks.Version), nil", "return getHoldBound(c.marks, marks.Version), nil",
+		"data/collector", "TestSweepRespectsAHoldThatBeganDuringItsScan", `expected 9`,
+	},
+	{
+		"renew_ended_hold",
+		"ordering/certifier/pin.go", "command.GetIsHoldRenewal() || ", "",
+		"testing/disktest", "TestExpiredHoldStaysEnded", `expected snapshot_too_old`,
+	},
+	{
+		"confirm_purge_beside_hold",
+		"data/collector/barrier.go", " && result.holdBound == 0", "",
+		"data/collector", "TestBarrier", `hold during the sweep`,
+	},
+	{
+		"accept_reference_of_another_hold",
+		"gateway/hold.go", "computeSeal(key, 0, hold.Id, identity[:], encodedRef)", "computeSeal(key, 0, identity[:0], nil, encodedRef)",
+		"tools/backup", "TestReferenceIsValidOnlyForItsHoldAndToken", `expected invalid_argument`,
+	},
+	{
+		"publish_backup_after_its_hold",
+		"tools/backup/writer.go", "return w.bodies.hold.Confirm(ctx)", "return nil",
+		"tools/backup", "TestBackupWhoseHoldEndsPrunesNothing", `error is <nil>`,
+	},
+	{
 		"collect_leased_chunk",
 		"data/collector/cycle.go", "LeaseFloor: topology.GetSweepFloor(c.marks), Tasks:", "LeaseFloor: topology.GetSweepFloor(c.marks) + 60, Tasks:",
 		"testing/disktest", "TestCollectionDuringUpload", `no successful (final )?read`,

@@ -129,3 +129,24 @@ func TestWaitForErasureCoversTheNamesOfErasedVersions(t *testing.T) {
 		})
 	}
 }
+
+func TestPurgeIsPendingUntilAHoldEnds(t *testing.T) {
+	runFixture(t, 1, func(f *fixture) {
+		const key = "t/purged/held"
+		secret := f.generateBody(3000)
+		f.setRetention("t/", 100*24*time.Hour)
+		f.putText(key, secret)
+		snapshot := requireValue(f.client.Snapshot(f.Context()))
+		hold := requireValue(snapshot.HoldBodies(f.Context()))
+		references := requireValue(hold.GetReferences(f.Context(), []string{key}))
+		snapshot.Close()
+		requireValue(f.client.Delete(f.Context(), key))
+		requireValue(f.client.Purge(f.Context(), "t/purged/"))
+		f.requirePendingErasure("the end of a backup")
+		if bodies := requireValue(hold.ReadBodies(f.Context(), references)); string(bodies[0]) != secret {
+			f.Error("the held body differs after the purge")
+		}
+		hold.Close()
+		f.requireErasure([]string{secret})
+	})
+}

@@ -17,7 +17,7 @@ import (
 	"github.com/palisade-docs/quire/internal/tools/backup/storage"
 )
 
-// maxSnapshotCount bounds the snapshots of one Create. It takes another one only after its pin has
+// maxSnapshotCount bounds the snapshots of one Create. It takes another one only after its pin or its hold has
 // expired, for example while the process was suspended.
 const maxSnapshotCount = 4
 
@@ -105,7 +105,7 @@ func (u *updater) saveSnapshot(ctx context.Context, onStart func(commitMark)) (*
 		} else if err != nil {
 			return nil, fmt.Errorf("%w: %w", ErrUnfinished, err)
 		}
-		w := &writer{updater: u, snapshot: snapshot, streamLimit: u.options.newStreamLimit(), largeBodies: map[digest]bool{}}
+		w := &writer{updater: u, snapshot: snapshot, largeBodies: map[digest]bool{}}
 		w.manifest = manifest{version: snapshot.Version(), clusterID: u.clusterID, time: time.Now().UTC().Truncate(time.Millisecond)}
 		if snapshot.Version() != version {
 			w.manifest.snapshotSecond = startSecond
@@ -200,16 +200,7 @@ func (w *writer) writeBackup(ctx context.Context, client *quire.Client, onStart 
 	// Without the value, a follower compares the time of the snapshot.
 	w.manifest.commitMark, _ = readCommitMark(ctx, client, w.snapshot.Version())
 	onStart(w.manifest.getCommitMark())
-	if err := w.saveObjects(ctx, client); err != nil {
-		return err
-	}
-	if err := w.checkRevertProbe(); err != nil {
-		return err
-	}
-	if err := w.saveHistory(ctx); err != nil {
-		return err
-	}
-	if err := w.saveOutcomes(ctx, client); err != nil {
+	if err := w.saveContents(ctx); err != nil {
 		return err
 	}
 	// The import may have ended since the snapshot, which lacks its outcomes all the same.

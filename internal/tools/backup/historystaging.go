@@ -106,14 +106,14 @@ func (s *bodyStager) putMissing(ctx context.Context, names []digest, put func(*q
 
 // stageLargeBodies expects that no small body is left.
 func (s *bodyStager) stageLargeBodies(ctx context.Context) error {
-	return s.options.runWorkers(ctx, func(ctx context.Context, submit func(func() error)) error {
+	return s.options.runTransfers(ctx, func(ctx context.Context, submit transferSubmitter) error {
 		return s.history.db.scanValues(ctx, scratchNeededBody, func(name, encodedSize []byte) error {
 			size, _ := binary.Uvarint(encodedSize)
 			info := &quire.ObjectInfo{Key: formatStagingKey(digest(name)), Size: int64(size), SHA256: digest(name)}
 			if isPacked(info) {
 				return s.newDamageError(manifestName, "and its log lack the replaced body with SHA-256 %x", name)
 			}
-			submit(func() error {
+			submit(estimateStreamMemory(info), func() error {
 				if _, err := s.client.Stat(ctx, info.Key); !errors.Is(err, quire.ErrNotFound) {
 					return err
 				}

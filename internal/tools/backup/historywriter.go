@@ -10,6 +10,8 @@ import (
 	"fmt"
 	"slices"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/base/codec"
 	"github.com/palisade-docs/quire/internal/data/retention"
@@ -26,6 +28,8 @@ const meanPageRowCount = 8192
 type historyWriter struct {
 	*writer
 	db *scratch
+	// streamLimit counts the large bodies in flight.
+	streamLimit *semaphore.Weighted
 	// horizons and last become the last page.
 	horizons retention.Table
 	last     retentionpb.Archive
@@ -44,16 +48,14 @@ type neededBody struct {
 	rows []*retentionpb.ArchivedRow
 }
 
-func (w *writer) saveHistory(ctx context.Context) error {
-	h := &historyWriter{writer: w, bodies: map[digest][]byte{}}
-	defer func() { h.db.removeFiles(w.options.Warn) }()
-	rowCount, err := h.spoolRows(ctx)
-	if err != nil || h.db == nil {
-		return err
-	}
-	w.options.Progress.StartPhase("Backing up history", rowCount, 0)
-	if err := w.visitTables(ctx, &w.manifest, func(_ digest, objects table) error { return h.markSaved(objects...) }); err != nil {
-		return err
+func newHistoryWriter(w *writer) *historyWriter {
+	return &historyWriter{writer: w, bodies: map[digest][]byte{}, streamLimit: semaphore.NewWeighted(int64(max(1, w.options.getWorkerCount()/workersPerStream)))}
+}
+
+// saveHistory follows spoolRows, and markSaved for the objects of the snapshot.
+func (h *historyWriter) saveHistory(ctx context.Context) error {
+	if h.db == nil {
+		return nil
 	}
 	if err := h.keepNeededPacks(ctx); err != nil {
 		return err
@@ -66,20 +68,21 @@ func (w *writer) saveHistory(ctx context.Context) error {
 	}
 	horizons := h.horizons.Encode()
 	h.last.Rules, h.last.Purges, h.last.TimeJumps = horizons.GetRules(), horizons.GetPurges(), h.horizons.ListRetainedTimeJumps()
-	return w.saveHistoryPage(&h.last)
+	return h.saveHistoryPage(&h.last)
 }
 
 // spoolRows opens db, unless the cluster has no retention.
-func (h *historyWriter) spoolRows(ctx context.Context) (rowCount int64, err error) {
+func (h *historyWriter) spoolRows(ctx context.Context) error {
+	var rowCount int64
 	for encodedPage, err := range h.client.ExportHistory(ctx, h.manifest.version) {
 		if coded, isCoded := errors.AsType[*quire.Error](err); isCoded && coded.Code == quire.CodeUnknownEndpoint && h.db == nil {
-			return 0, nil // Releases through 0.4.0 have no history.
+			return nil // Releases through 0.4.0 have no history.
 		} else if err == nil && h.db == nil {
 			h.db, err = openScratch()
 		}
 		page, needed, decodeErr := decodeExportedPage(encodedPage)
 		if err = cmp.Or(err, decodeErr); err != nil {
-			return 0, err
+			return err
 		}
 		h.horizons.MergeHorizons(page)
 		h.last.Versions, h.last.TimeMs = page.Versions, cmp.Or(h.last.TimeMs, page.TimeMs)
@@ -87,11 +90,11 @@ func (h *historyWriter) spoolRows(ctx context.Context) (rowCount int64, err erro
 			err = cmp.Or(err, h.db.setValue(scratchNeededBody, body.info.SHA256, nil))
 		}
 		if err = cmp.Or(err, h.db.setKey(binary.BigEndian.AppendUint64([]byte(scratchSpooledPage), uint64(rowCount)), encodedPage)); err != nil {
-			return 0, err
+			return err
 		}
 		rowCount += int64(len(page.Rows))
 	}
-	return rowCount, nil
+	return nil
 }
 
 func decodeExportedPage(encodedPage []byte) (page *retentionpb.Archive, needed []*neededBody, err error) {
@@ -116,7 +119,7 @@ func decodeExportedPage(encodedPage []byte) (page *retentionpb.Archive, needed [
 }
 
 func (h *historyWriter) markSaved(objects ...quire.ObjectInfo) (err error) {
-	for index := range objects {
+	for index := 0; index < len(objects) && h.db != nil; index++ {
 		err = cmp.Or(err, h.db.deleteValue(scratchNeededBody, objects[index].SHA256))
 	}
 	return err
@@ -188,7 +191,6 @@ func (h *historyWriter) saveRows(ctx context.Context, encodedPage []byte) error 
 			err = cmp.Or(err, h.finishPage())
 		}
 	}
-	h.options.Progress.AddDone(int64(len(page.Rows)), 0)
 	return err
 }
 
@@ -210,12 +212,17 @@ func (h *historyWriter) fetchBody(ctx context.Context, body *neededBody) ([]byte
 // readPastBody applies the erasures and purges through the history snapshot of ctx.
 func (h *historyWriter) readPastBody(ctx context.Context, info *quire.ObjectInfo) ([]byte, error) {
 	if !isPacked(info) {
+		if err := h.streamLimit.Acquire(ctx, 1); err != nil {
+			return nil, err
+		}
+		defer h.streamLimit.Release(1)
 		snapshot, err := h.client.SnapshotAt(ctx, info.Version, quire.PinOnlyPrefix(info.Key))
 		if err != nil {
 			return nil, err
 		}
 		defer snapshot.Close()
-		if err = (bodyTransfer{h.updater, snapshot, info, &progress.Counters{}}).saveBody(ctx, h.streamLimit); err == nil {
+		transfer := bodyTransfer{updater: h.updater, info: info, stream: snapshotBodies{snapshot: snapshot}.newStream(info.Key, nil), counters: &progress.Counters{}}
+		if err = transfer.saveBody(ctx); err == nil {
 			// The open snapshot ignores a purge during the transfer.
 			_, err = h.client.ReadAt(ctx, info.Version, quire.Reads{Stats: []string{info.Key}})
 		}

@@ -7,8 +7,7 @@ import (
 	"fmt"
 	"hash"
 	"io"
-
-	"golang.org/x/sync/semaphore"
+	"sync"
 
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/tools/backup/storage"
@@ -49,20 +48,24 @@ func (s store) verifyBody(name string, info *quire.ObjectInfo, observer io.Write
 	return nil
 }
 
-// bodyTransfer copies the large body of info from a snapshot that has it.
+// bodyStream writes a body of the cluster to destination, from offset on.
+type bodyStream func(ctx context.Context, destination io.Writer, offset int64) error
+
+// bodyTransfer copies the large body of info from stream.
 type bodyTransfer struct {
 	*updater
-	snapshot *quire.Snapshot
 	info     *quire.ObjectInfo
+	stream   bodyStream
 	counters *progress.Counters
+	// isAbsent is set if a listing has shown that the backup lacks the file.
+	isAbsent bool
 }
 
 // saveBody keeps a remote file, and a local one that is intact.
-func (t bodyTransfer) saveBody(ctx context.Context, streamLimit *semaphore.Weighted) error {
-	if err := streamLimit.Acquire(ctx, 1); err != nil {
+func (t bodyTransfer) saveBody(ctx context.Context) error {
+	if err := ctx.Err(); err != nil {
 		return err
 	}
-	defer streamLimit.Release(1)
 	name := formatFileName(bodiesName, t.info.SHA256)
 	for {
 		done := make(chan struct{})
@@ -73,6 +76,10 @@ func (t bodyTransfer) saveBody(ctx context.Context, streamLimit *semaphore.Weigh
 			break
 		}
 		<-running.(chan struct{})
+		t.isAbsent = false
+	}
+	if t.isAbsent {
+		return t.writeWholeBody(ctx, name)
 	}
 	if isPresent, err := t.Exists(name); err != nil {
 		return err
@@ -100,12 +107,17 @@ func (t bodyTransfer) saveBody(ctx context.Context, streamLimit *semaphore.Weigh
 }
 
 func (t bodyTransfer) writeWholeBody(ctx context.Context, name string) error {
-	body, err := t.snapshot.OpenRange(ctx, t.info.Key, 0, -1)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	body, pipe := io.Pipe()
+	var streaming sync.WaitGroup
+	streaming.Go(func() { _ = pipe.CloseWithError(t.stream(ctx, pipe, 0)) })
+	err := t.Write(name, io.TeeReader(newVerifyingReader(body, t.info), t.counters.NewWriter(ctx)))
 	if err != nil {
-		return err
+		cancel()
 	}
-	defer body.Close()
-	if err := t.Write(name, io.TeeReader(newVerifyingReader(body, t.info), t.counters.NewWriter(ctx))); err != nil {
+	_ = body.Close()
+	if streaming.Wait(); err != nil {
 		return err
 	}
 	if t.transferredBytes.Add(t.info.Size); t.IsRemote() {
@@ -118,13 +130,9 @@ func (t bodyTransfer) writeWholeBody(ctx context.Context, name string) error {
 func (t bodyTransfer) resumeBody(ctx context.Context, directory *storage.Directory, name string) error {
 	partialName, err := directory.AppendPartial(name, func(destination io.Writer, offset int64) error {
 		t.counters.AddDone(0, offset)
-		body, err := t.snapshot.OpenRange(ctx, t.info.Key, offset, -1)
-		if err != nil {
-			return err
-		}
-		defer body.Close()
-		writtenBytes, err := body.WriteTo(io.MultiWriter(destination, t.counters.NewWriter(ctx)))
-		t.transferredBytes.Add(writtenBytes)
+		var written progress.Counters
+		err := t.stream(ctx, io.MultiWriter(destination, t.counters.NewWriter(ctx), written.NewWriter(ctx)), offset)
+		t.transferredBytes.Add(written.DoneBytes.Load())
 		return err
 	})
 	if err == nil {

@@ -5,9 +5,8 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
-
-	"golang.org/x/sync/semaphore"
 
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/base/codec"
@@ -15,8 +14,12 @@ import (
 	"github.com/palisade-docs/quire/internal/tools/progress"
 )
 
-// partReadCount is the number of concurrent reads for one part.
-const partReadCount = 8
+const (
+	// partReadCount is the number of concurrent reads for one part.
+	partReadCount = 8
+	// maxSingleReadBytes is the largest body that one read returns, and that therefore needs no pin.
+	maxSingleReadBytes = 1 << 20
+)
 
 // bodyRead is a set of objects that the cluster has at one version.
 type bodyRead struct {
@@ -68,12 +71,12 @@ func splitIntoParts(reads []bodyRead) (parts [][]bodyRead) {
 
 // saveLogBodies saves the bodies that owner must supply, and returns the names of its parts.
 func (u *updater) saveLogBodies(ctx context.Context, owner segment, commits []quire.WatchEvent) ([]digest, error) {
-	reads, streamLimit := planBodyReads(commits), u.options.newStreamLimit()
+	reads := planBodyReads(commits)
 	parts := splitIntoParts(reads)
 	names := make([]digest, len(parts))
-	return names, u.options.runWorkers(ctx, func(ctx context.Context, submit func(func() error)) error {
+	return names, u.options.runTransfers(ctx, func(ctx context.Context, submit transferSubmitter) error {
 		for index, part := range parts {
-			submit(func() (err error) {
+			submit(workerMemoryBytes, func() (err error) {
 				names[index], err = u.savePart(ctx, owner, part)
 				return err
 			})
@@ -81,7 +84,7 @@ func (u *updater) saveLogBodies(ctx context.Context, owner segment, commits []qu
 		for _, read := range reads {
 			for _, info := range read.objects {
 				if !isPacked(info) && ctx.Err() == nil {
-					submit(func() error { return u.saveLoggedLargeBody(ctx, owner, read.version, info, streamLimit) })
+					submit(estimateStreamMemory(info), func() error { return u.saveLoggedLargeBody(ctx, owner, read.version, info) })
 				}
 			}
 		}
@@ -136,11 +139,26 @@ func newExpiredBodyError(info *quire.ObjectInfo) error {
 }
 
 // saveLoggedLargeBody writes the reference first, so that no concurrent update removes the body.
-func (u *updater) saveLoggedLargeBody(ctx context.Context, owner segment, version quire.Version, info *quire.ObjectInfo, streamLimit *semaphore.Weighted) error {
+func (u *updater) saveLoggedLargeBody(ctx context.Context, owner segment, version quire.Version, info *quire.ObjectInfo) error {
 	u.referenceMutex.RLock()
 	err := u.writeFile(owner.formatBodyName(info.SHA256), nil)
 	u.referenceMutex.RUnlock()
 	if err != nil {
+		return err
+	}
+	stream := func(ctx context.Context, destination io.Writer, offset int64) error {
+		return u.streamLoggedBody(ctx, version, info, destination, offset)
+	}
+	return bodyTransfer{updater: u, info: info, stream: stream, counters: &progress.Counters{}}.saveBody(ctx)
+}
+
+// streamLoggedBody reads at the latest version if version has expired, like readLoggedObjects.
+func (u *updater) streamLoggedBody(ctx context.Context, version quire.Version, info *quire.ObjectInfo, destination io.Writer, offset int64) error {
+	if info.Size <= maxSingleReadBytes {
+		objects, err := u.readLoggedObjects(ctx, bodyRead{version, []*quire.ObjectInfo{info}})
+		if err == nil {
+			_, err = destination.Write(objects[0].Body[min(offset, info.Size):])
+		}
 		return err
 	}
 	snapshot, err := u.client.SnapshotAt(api.WithHistorySnapshot(ctx, version), version, quire.PinOnlyPrefix(info.Key))
@@ -156,5 +174,5 @@ func (u *updater) saveLoggedLargeBody(ctx context.Context, owner segment, versio
 	} else if stored.SHA256 != info.SHA256 {
 		return newExpiredBodyError(info)
 	}
-	return bodyTransfer{u, snapshot, info, &progress.Counters{}}.saveBody(ctx, streamLimit)
+	return snapshotBodies{snapshot: snapshot}.newStream(info.Key, nil)(ctx, destination, offset)
 }

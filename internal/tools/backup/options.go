@@ -8,8 +8,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/prometheus/client_golang/prometheus"
-	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
 
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/base/errcode"
@@ -21,8 +19,6 @@ const (
 	// DefaultWorkerCount applies if Options.WorkerCount is 0.
 	DefaultWorkerCount = 32
 	maxWorkerCount     = 256
-	// workersPerStream limits the large bodies in flight, each of which buffers several chunks.
-	workersPerStream = 4
 )
 
 // These errors are returned before anything is written, unless ErrUnfinished is wrapped too.
@@ -67,7 +63,7 @@ type Options struct {
 	S3Endpoint string
 	// Key encrypts the backup, unless it is nil.
 	Key *storage.Key
-	// WorkerCount is the number of packs in flight. A quarter as many large bodies are.
+	// WorkerCount is the number of packs in flight. It also bounds the memory of the large bodies in flight.
 	WorkerCount uint
 	// CanReplace lets Create add the latest version to a complete backup.
 	CanReplace bool
@@ -123,17 +119,4 @@ func (o Options) isPartial() bool { return o.getDestination() != "" }
 
 func (o Options) getWorkerCount() int {
 	return int(min(cmp.Or(o.WorkerCount, DefaultWorkerCount), maxWorkerCount))
-}
-
-func (o Options) newStreamLimit() *semaphore.Weighted {
-	return semaphore.NewWeighted(int64(max(1, o.getWorkerCount()/workersPerStream)))
-}
-
-// runWorkers calls dispatch, whose submit function blocks while all workers are busy. Tasks start in
-// the order of submission. It returns the first error.
-func (o Options) runWorkers(ctx context.Context, dispatch func(ctx context.Context, submit func(task func() error)) error) error {
-	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(1 + o.getWorkerCount())
-	group.Go(func() error { return dispatch(ctx, group.Go) })
-	return group.Wait()
 }

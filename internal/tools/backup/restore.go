@@ -8,8 +8,6 @@ import (
 	"strings"
 	"sync/atomic"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/release"
@@ -25,7 +23,6 @@ type restorer struct {
 	history  historyReplay
 	// markerKey identifies the restore of all keys. fenceSource identifies that of a prefix, and starts with its version.
 	markerKey, fenceSource string
-	streamLimit            *semaphore.Weighted
 	transferredBytes       atomic.Int64
 	// latestSecond is the latest Unix change time of the objects, once restoreObjects has run.
 	latestSecond int64
@@ -42,7 +39,7 @@ func Restore(ctx context.Context, client *quire.Client, options Options) (Summar
 	if err != nil {
 		return Summary{}, err
 	}
-	r := &restorer{store: files, options: options, client: client, streamLimit: options.newStreamLimit()}
+	r := &restorer{store: files, options: options, client: client}
 	client.IgnoreRestoreFences()
 	defer func() {
 		r.scratch.removeFiles(options.Warn)

@@ -23,12 +23,12 @@ func (r *restorer) restoreObjects(ctx context.Context) error {
 	r.options.Progress.StartPhase("Restoring", r.manifest.objectCount, r.manifest.byteCount)
 	// originals has the first large object for each combination of body and attributes.
 	originals := make(map[digest]largeObject)
-	return r.options.runWorkers(ctx, func(ctx context.Context, submit func(func() error)) error {
+	return r.options.runTransfers(ctx, func(ctx context.Context, submit transferSubmitter) error {
 		return r.visitTables(ctx, r.manifest, func(name digest, objects table) error {
 			if objects.hasHiddenRecords() {
 				return nil
 			}
-			submit(func() error { return r.restorePack(ctx, name) })
+			submit(workerMemoryBytes, func() error { return r.restorePack(ctx, name) })
 			for index := range objects {
 				info := &objects[index]
 				r.latestSecond = max(r.latestSecond, r.completeAttributes(*info).ChangeTime.Unix())
@@ -37,12 +37,12 @@ func (r *restorer) restoreObjects(ctx context.Context) error {
 				}
 				attributes := sha256.Sum256(appendAttributes(nil, info))
 				if original, isDuplicate := originals[attributes]; isDuplicate {
-					submit(func() error { return r.copyLargeObject(ctx, original, info) })
+					submit(workerMemoryBytes, func() error { return r.copyLargeObject(ctx, original, info) })
 					continue
 				}
 				original := largeObject{info.Key, make(chan struct{})}
 				originals[attributes] = original
-				submit(func() error {
+				submit(estimateStreamMemory(info), func() error {
 					err := r.uploadLargeObject(ctx, info)
 					if err == nil {
 						close(original.restored)
@@ -58,11 +58,7 @@ func (r *restorer) restoreObjects(ctx context.Context) error {
 // findMissing returns the objects that the cluster lacks. It fails if the marker is absent or a key
 // has another object or was deleted, so a transaction that calls it cannot replace another client's write.
 func (r *restorer) findMissing(ctx context.Context, reader *quire.Tx, objects ...*quire.ObjectInfo) ([]*quire.ObjectInfo, error) {
-	var keys []string
-	for _, info := range objects {
-		keys = append(keys, info.Key)
-	}
-	stats, err := r.statWhileRestoring(ctx, reader, keys)
+	stats, err := r.statWhileRestoring(ctx, reader, listKeys(objects))
 	if err != nil {
 		return nil, err
 	}
@@ -184,10 +180,6 @@ func (r *restorer) uploadLargeObject(ctx context.Context, info *quire.ObjectInfo
 
 // uploadBody passes an upload of the large body of info to commit.
 func (r *restorer) uploadBody(ctx context.Context, info *quire.ObjectInfo, commit func(*quire.Upload) error) error {
-	if err := r.streamLimit.Acquire(ctx, 1); err != nil {
-		return err
-	}
-	defer r.streamLimit.Release(1)
 	name := formatFileName(bodiesName, info.SHA256)
 	file, err := r.Open(name)
 	if err != nil {

@@ -32,6 +32,8 @@ const (
 	// scratchSpooledPage and a number map to a page of history. For scratchEvent, see historyReplay.setEvent.
 	scratchSpooledPage = "s"
 	scratchEvent       = "e"
+	// scratchSpooledJob and a number map to an item of a spool.
+	scratchSpooledJob = "j"
 
 	scratchMemTableBytes = 64 << 20
 )

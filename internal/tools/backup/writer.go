@@ -2,12 +2,9 @@ package backup
 
 import (
 	"context"
-	"crypto/sha256"
-	"errors"
-	"fmt"
 	"slices"
 
-	"golang.org/x/sync/semaphore"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
@@ -16,8 +13,10 @@ import (
 // writer saves the objects of one snapshot.
 type writer struct {
 	*updater
-	snapshot    *quire.Snapshot
-	streamLimit *semaphore.Weighted
+	snapshot *quire.Snapshot
+	bodies   snapshotBodies
+	// remoteBodies has the files of the large bodies at the start. It is nil for a local backup, whose files are read again.
+	remoteBodies map[digest]bool
 
 	// Only the goroutine that lists the snapshot writes these.
 	manifest    manifest
@@ -25,9 +24,104 @@ type writer struct {
 	probe       revertProbe
 }
 
-func (w *writer) saveObjects(ctx context.Context, client *quire.Client) error {
+// saveContents writes every file that the manifest names. With a hold, the listing does not wait for
+// the transfers: it spools the references of the bodies, and then closes the snapshot.
+func (w *writer) saveContents(ctx context.Context) (err error) {
+	if w.bodies, err = holdBodies(ctx, w.snapshot, w.options.Warn); err != nil {
+		return err
+	}
+	defer w.bodies.releaseHold()
+	if w.bodies.hold == nil {
+		return w.options.runTransfers(ctx, func(ctx context.Context, submit transferSubmitter) error {
+			return w.readSnapshot(ctx, func(job *packJob) { w.submitJob(ctx, submit, job) })
+		})
+	}
+	jobs := newSpool(maxSpoolMemoryBytes)
+	defer func() { jobs.db.removeFiles(w.options.Warn) }()
+	group, groupContext := errgroup.WithContext(ctx)
+	group.Go(func() error { return w.spoolJobs(groupContext, jobs) })
+	group.Go(func() error {
+		return w.options.runTransfers(groupContext, func(ctx context.Context, submit transferSubmitter) error {
+			return jobs.visitItems(ctx, func(item []byte) error {
+				job, err := decodePackJob(item)
+				if err == nil {
+					w.submitJob(ctx, submit, job)
+				}
+				return err
+			})
+		})
+	})
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	return w.bodies.hold.Confirm(ctx)
+}
+
+// spoolJobs closes the snapshot once nothing needs its pin.
+func (w *writer) spoolJobs(ctx context.Context, jobs *spool) error {
+	err := w.options.runTransfers(ctx, func(ctx context.Context, submit transferSubmitter) error {
+		return w.readSnapshot(ctx, func(job *packJob) {
+			submit(workersPerStream*workerMemoryBytes, func() (err error) {
+				if job.references, err = w.bodies.hold.GetReferences(ctx, listKeys(job.listObjects())); err != nil {
+					return err
+				}
+				return jobs.addItem(job.encodeJob())
+			})
+		})
+	})
+	if err != nil {
+		return err
+	}
+	jobs.endInput()
+	return w.snapshot.Close()
+}
+
+// readSnapshot passes the objects to addJob, and saves the history and the outcomes.
+func (w *writer) readSnapshot(ctx context.Context, addJob func(*packJob)) error {
+	history := newHistoryWriter(w)
+	defer func() { history.db.removeFiles(w.options.Warn) }()
+	if err := history.spoolRows(ctx); err != nil {
+		return err
+	}
+	if err := w.listRemoteBodies(); err != nil {
+		return err
+	}
+	if err := w.listObjects(ctx, func(objects table, overlapping []savedPack) error {
+		if job := w.planJob(objects, overlapping); job != nil {
+			addJob(job)
+		}
+		return history.markSaved(objects...)
+	}); err != nil {
+		return err
+	}
+	if err := w.checkRevertProbe(); err != nil {
+		return err
+	}
+	if err := history.saveHistory(ctx); err != nil {
+		return err
+	}
+	return w.saveOutcomes(ctx, w.client)
+}
+
+// listRemoteBodies replaces a request for each large body. Only this writer removes files, and only after its snapshot.
+func (w *writer) listRemoteBodies() error {
+	if !w.IsRemote() {
+		return nil
+	}
+	names, err := w.List(bodiesName)
+	w.remoteBodies = make(map[digest]bool, len(names))
+	for _, fileName := range names {
+		if name, isValid := parseFileName(fileName); isValid {
+			w.remoteBodies[name] = true
+		}
+	}
+	return err
+}
+
+// listObjects passes each table of the snapshot to addTable, with the saved packs that overlap it.
+func (w *writer) listObjects(ctx context.Context, addTable func(objects table, overlapping []savedPack) error) error {
 	// The pin of w.snapshot covers no hidden key.
-	recordSnapshot, err := client.SnapshotAt(w.snapshot.ShareWith(ctx), w.snapshot.Version(), quire.PinOnlyPrefix(keyspace.HiddenPrefix))
+	recordSnapshot, err := w.client.SnapshotAt(w.snapshot.ShareWith(ctx), w.snapshot.Version(), quire.PinOnlyPrefix(keyspace.HiddenPrefix))
 	if err != nil {
 		return err
 	}
@@ -41,40 +135,44 @@ func (w *writer) saveObjects(ctx context.Context, client *quire.Client) error {
 	if err != nil {
 		return err
 	}
-	return w.options.runWorkers(ctx, func(ctx context.Context, submit func(func() error)) error {
-		var objects table
-		var packBytes int64
-		versions := versionWriter{writer: w}
-		for item, err := range scanSavedKeys(ctx, client, w.snapshot, recordSnapshot) {
-			if err == nil && !keyspace.IsHidden(item.Key) {
-				w.probe.addObject(&item.ObjectInfo)
-				err = versions.addObject(&item.ObjectInfo)
-			}
-			if err != nil {
-				return err
-			}
-			itemBytes := getPackedBytes(&item.ObjectInfo)
-			isFirstRecord := keyspace.IsHidden(item.Key) && !objects.hasHiddenRecords()
-			isFull := func() bool { return len(objects) == maxPackObjectCount || packBytes+itemBytes > maxPackBytes }
-			if isFull() && saved.isWithinPack(item.Key) {
-				// A pack that stayed full would leave another small one at each update that inserts into it.
-				firstHalf := slices.Clone(objects[:len(objects)/2])
-				w.submitObjects(ctx, submit, firstHalf, saved)
-				objects = objects[len(firstHalf):]
-				for index := range firstHalf {
-					packBytes -= getPackedBytes(&firstHalf[index])
-				}
-			}
-			if isFirstRecord || isFull() || saved.hasBoundaryBefore(item.Key) {
-				w.submitObjects(ctx, submit, objects, saved)
-				objects, packBytes = nil, 0
-			}
-			saved.advanceTo(item.Key)
-			objects, packBytes = append(objects, item.ObjectInfo), packBytes+itemBytes
+	finishTable := func(objects table) error {
+		if len(objects) == 0 {
+			return nil
 		}
-		w.submitObjects(ctx, submit, objects, saved)
-		return versions.finishPage()
-	})
+		return addTable(objects, saved.findOverlapping(objects[0].Key))
+	}
+	var objects table
+	var packBytes int64
+	versions := versionWriter{writer: w}
+	for item, err := range scanSavedKeys(ctx, w.client, w.snapshot, recordSnapshot) {
+		if err == nil && !keyspace.IsHidden(item.Key) {
+			w.probe.addObject(&item.ObjectInfo)
+			err = versions.addObject(&item.ObjectInfo)
+		}
+		itemBytes := getPackedBytes(&item.ObjectInfo)
+		isFirstRecord := keyspace.IsHidden(item.Key) && !objects.hasHiddenRecords()
+		isFull := func() bool { return len(objects) == maxPackObjectCount || packBytes+itemBytes > maxPackBytes }
+		if err == nil && isFull() && saved.isWithinPack(item.Key) {
+			// A pack that stayed full would leave another small one at each update that inserts into it.
+			firstHalf := slices.Clone(objects[:len(objects)/2])
+			objects, err = objects[len(firstHalf):], finishTable(firstHalf)
+			for index := range firstHalf {
+				packBytes -= getPackedBytes(&firstHalf[index])
+			}
+		}
+		if err == nil && (isFirstRecord || isFull() || saved.hasBoundaryBefore(item.Key)) {
+			objects, packBytes, err = nil, 0, finishTable(objects)
+		}
+		if err != nil {
+			return err
+		}
+		saved.advanceTo(item.Key)
+		objects, packBytes = append(objects, item.ObjectInfo), packBytes+itemBytes
+	}
+	if err := finishTable(objects); err != nil {
+		return err
+	}
+	return versions.finishPage()
 }
 
 func (w *writer) countObjects(ctx context.Context) (objectCount, byteCount int64, err error) {
@@ -90,87 +188,4 @@ func (w *writer) countObjects(ctx context.Context) (objectCount, byteCount int64
 		counters.AddDone(1, item.Size)
 	}
 	return counters.DoneObjects.Load(), counters.DoneBytes.Load(), nil
-}
-
-// submitObjects adds a pack to the manifest, and submits it and its new large bodies.
-func (w *writer) submitObjects(ctx context.Context, submit func(func() error), objects table, saved *savedPackCursor) {
-	if len(objects) == 0 {
-		return
-	}
-	encodedTable, overlapping := objects.encodeTable(), saved.findOverlapping(objects[0].Key)
-	w.manifest.packs = append(w.manifest.packs, sha256.Sum256(encodedTable))
-	submit(func() error {
-		defer w.options.Progress.AddDone(objects.countPacked())
-		return w.savePack(ctx, objects, encodedTable, overlapping)
-	})
-	if objects.hasHiddenRecords() {
-		return
-	}
-	for index := range objects {
-		info := &objects[index]
-		w.manifest.objectCount++
-		w.manifest.byteCount += info.Size
-		switch {
-		case isPacked(info):
-		case w.largeBodies[info.SHA256]:
-			w.options.Progress.AddDone(1, info.Size)
-		default:
-			w.largeBodies[info.SHA256] = true
-			submit(func() error {
-				defer w.options.Progress.AddDone(1, 0)
-				return bodyTransfer{w.updater, w.snapshot, info, w.options.Progress}.saveBody(ctx, w.streamLimit)
-			})
-		}
-	}
-}
-
-// savePack reads from the cluster only the bodies that no overlapping pack has. It downloads no remote pack.
-func (w *writer) savePack(ctx context.Context, objects table, encodedTable []byte, overlapping []savedPack) error {
-	if err := ctx.Err(); err != nil {
-		return err
-	}
-	name, needed := sha256.Sum256(encodedTable), objects.listPackedBodies()
-	bodies := make(map[digest][]byte, len(needed))
-	if w.IsRemote() {
-		if slices.ContainsFunc(overlapping, func(pack savedPack) bool { return pack.name == name }) && !w.HasPendingRemoval(formatFileName(packsName, name)) {
-			return nil
-		}
-		overlapping = nil
-	}
-	for _, pack := range overlapping {
-		_, savedBodies, err := w.readPack(pack.name)
-		switch {
-		case errors.Is(err, ErrDamaged):
-			w.options.Warn(err.Error() + "; reading its objects again")
-		case err != nil:
-			return err
-		case pack.name == name:
-			return nil
-		}
-		for _, info := range needed {
-			if body, isSaved := savedBodies[info.SHA256]; isSaved {
-				bodies[info.SHA256] = body
-			}
-		}
-	}
-	var missingKeys []string
-	for _, info := range needed {
-		if _, isSaved := bodies[info.SHA256]; !isSaved && info.Size > 0 {
-			missingKeys = append(missingKeys, info.Key)
-		}
-	}
-	if len(missingKeys) > 0 {
-		results, err := w.snapshot.Read(ctx, quire.Reads{Gets: missingKeys})
-		if err != nil {
-			return err
-		}
-		for index, object := range results.Gets {
-			if object == nil {
-				return fmt.Errorf("key %q is listed at version %d, but a read at that version did not find it", missingKeys[index], results.Version)
-			}
-			bodies[object.SHA256] = object.Body
-			w.transferredBytes.Add(object.Size)
-		}
-	}
-	return w.writePack(objects, encodedTable, bodies)
 }

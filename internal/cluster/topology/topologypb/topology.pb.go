@@ -2417,12 +2417,14 @@ func (x *IndexPartition) GetPredecessors() []*IndexPartition {
 // Pin keeps the versions from `version` onward readable in a key range. The id, the expiry and the
 // owner are set only in the certifier's checkpoint.
 type Pin struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Id            string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
-	Version       uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
-	Range         *KeyRange              `protobuf:"bytes,3,opt,name=range,proto3" json:"range,omitempty"`
-	ExpiresAtMs   uint64                 `protobuf:"varint,4,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`
-	Owner         string                 `protobuf:"bytes,5,opt,name=owner,proto3" json:"owner,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Id          string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Version     uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	Range       *KeyRange              `protobuf:"bytes,3,opt,name=range,proto3" json:"range,omitempty"`
+	ExpiresAtMs uint64                 `protobuf:"varint,4,opt,name=expires_at_ms,json=expiresAtMs,proto3" json:"expires_at_ms,omitempty"`
+	Owner       string                 `protobuf:"bytes,5,opt,name=owner,proto3" json:"owner,omitempty"`
+	// Set only for a hold, which keeps the chunks below this lease epoch instead of versions.
+	EpochBound    uint64 `protobuf:"varint,6,opt,name=epoch_bound,json=epochBound,proto3" json:"epoch_bound,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2492,6 +2494,13 @@ func (x *Pin) GetOwner() string {
 	return ""
 }
 
+func (x *Pin) GetEpochBound() uint64 {
+	if x != nil {
+		return x.EpochBound
+	}
+	return 0
+}
+
 // Watermarks is the part of the replicated state, besides the map, that every node follows.
 // All fields describe one log index, and each number only rises.
 type Watermarks struct {
@@ -2532,6 +2541,8 @@ type Watermarks struct {
 	JournalFloor uint64 `protobuf:"varint,10,opt,name=journal_floor,json=journalFloor,proto3" json:"journal_floor,omitempty"`
 	// A summary of bounded size that covers every pin, in key order.
 	Pins []*Pin `protobuf:"bytes,11,rep,name=pins,proto3" json:"pins,omitempty"`
+	// The holds of backups, without their ranges and owners.
+	Holds []*Pin `protobuf:"bytes,130,rep,name=holds,proto3" json:"holds,omitempty"`
 	// The end of the newest VersionGap, or 0.
 	LastGapEnd uint64 `protobuf:"varint,15,opt,name=last_gap_end,json=lastGapEnd,proto3" json:"last_gap_end,omitempty"`
 	// The term of the entry at log_index, and the latest earlier terms that have commits, oldest first.
@@ -2700,6 +2711,13 @@ func (x *Watermarks) GetJournalFloor() uint64 {
 func (x *Watermarks) GetPins() []*Pin {
 	if x != nil {
 		return x.Pins
+	}
+	return nil
+}
+
+func (x *Watermarks) GetHolds() []*Pin {
+	if x != nil {
+		return x.Holds
 	}
 	return nil
 }
@@ -4205,13 +4223,15 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\abuilder\x18\x03 \x01(\x04R\abuilder\x12\x18\n" +
 	"\astandby\x18\x04 \x01(\x04R\astandby\x124\n" +
 	"\x16inherited_object_count\x18\x05 \x01(\x04R\x14inheritedObjectCount\x12K\n" +
-	"\fpredecessors\x18\x06 \x03(\v2'.quire.internal.topology.IndexPartitionR\fpredecessors\"\xa2\x01\n" +
+	"\fpredecessors\x18\x06 \x03(\v2'.quire.internal.topology.IndexPartitionR\fpredecessors\"\xc3\x01\n" +
 	"\x03Pin\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x127\n" +
 	"\x05range\x18\x03 \x01(\v2!.quire.internal.topology.KeyRangeR\x05range\x12\"\n" +
 	"\rexpires_at_ms\x18\x04 \x01(\x04R\vexpiresAtMs\x12\x14\n" +
-	"\x05owner\x18\x05 \x01(\tR\x05owner\"\xeb\x06\n" +
+	"\x05owner\x18\x05 \x01(\tR\x05owner\x12\x1f\n" +
+	"\vepoch_bound\x18\x06 \x01(\x04R\n" +
+	"epochBound\"\xa0\a\n" +
 	"\n" +
 	"Watermarks\x12\x1b\n" +
 	"\tlog_index\x18\x01 \x01(\x04R\blogIndex\x12\x18\n" +
@@ -4238,7 +4258,8 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\routcome_floor\x18\t \x01(\x04R\foutcomeFloor\x12#\n" +
 	"\rjournal_floor\x18\n" +
 	" \x01(\x04R\fjournalFloor\x120\n" +
-	"\x04pins\x18\v \x03(\v2\x1c.quire.internal.topology.PinR\x04pins\x12 \n" +
+	"\x04pins\x18\v \x03(\v2\x1c.quire.internal.topology.PinR\x04pins\x123\n" +
+	"\x05holds\x18\x82\x01 \x03(\v2\x1c.quire.internal.topology.PinR\x05holds\x12 \n" +
 	"\flast_gap_end\x18\x0f \x01(\x04R\n" +
 	"lastGapEnd\x12\x1d\n" +
 	"\n" +
@@ -4464,30 +4485,31 @@ var file_internal_cluster_topology_topologypb_topology_proto_depIdxs = []int32{
 	2,  // 25: quire.internal.topology.Pin.range:type_name -> quire.internal.topology.KeyRange
 	26, // 26: quire.internal.topology.Watermarks.time_jumps:type_name -> quire.internal.topology.TimeJump
 	24, // 27: quire.internal.topology.Watermarks.pins:type_name -> quire.internal.topology.Pin
-	5,  // 28: quire.internal.topology.Watermarks.term_ends:type_name -> quire.internal.topology.TermEnd
-	2,  // 29: quire.internal.topology.NodeReport.held_ranges:type_name -> quire.internal.topology.KeyRange
-	32, // 30: quire.internal.topology.NodeReport.copied_groups:type_name -> quire.internal.topology.GroupEpoch
-	32, // 31: quire.internal.topology.NodeReport.empty_groups:type_name -> quire.internal.topology.GroupEpoch
-	32, // 32: quire.internal.topology.NodeReport.handed_off_groups:type_name -> quire.internal.topology.GroupEpoch
-	32, // 33: quire.internal.topology.NodeReport.audited_groups:type_name -> quire.internal.topology.GroupEpoch
-	33, // 34: quire.internal.topology.NodeReport.shards:type_name -> quire.internal.topology.ShardReports
-	31, // 35: quire.internal.topology.NodeReport.index_partitions:type_name -> quire.internal.topology.IndexPartitionReport
-	29, // 36: quire.internal.topology.NodeReport.signals:type_name -> quire.internal.topology.NodeSignals
-	37, // 37: quire.internal.topology.NodeReport.home_latencies:type_name -> quire.internal.topology.HomeLatency
-	2,  // 38: quire.internal.topology.NodeReport.journal_gap_ranges:type_name -> quire.internal.topology.KeyRange
-	2,  // 39: quire.internal.topology.NodeReport.lacking_ranges:type_name -> quire.internal.topology.KeyRange
-	2,  // 40: quire.internal.topology.NodeReport.unreadable_ranges:type_name -> quire.internal.topology.KeyRange
-	38, // 41: quire.internal.topology.NodeReport.group_bytes:type_name -> quire.internal.topology.NodeReport.GroupBytesEntry
-	30, // 42: quire.internal.topology.NodeSignals.round_trips:type_name -> quire.internal.topology.RoundTrip
-	0,  // 43: quire.internal.topology.IndexPartitionReport.obstacle:type_name -> quire.internal.topology.IndexObstacle
-	34, // 44: quire.internal.topology.ShardReports.reports:type_name -> quire.internal.topology.ShardReport
-	35, // 45: quire.internal.topology.ShardReports.stripes:type_name -> quire.internal.topology.StripeReport
-	36, // 46: quire.internal.topology.StripeReport.pieces:type_name -> quire.internal.topology.StripePiece
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	24, // 28: quire.internal.topology.Watermarks.holds:type_name -> quire.internal.topology.Pin
+	5,  // 29: quire.internal.topology.Watermarks.term_ends:type_name -> quire.internal.topology.TermEnd
+	2,  // 30: quire.internal.topology.NodeReport.held_ranges:type_name -> quire.internal.topology.KeyRange
+	32, // 31: quire.internal.topology.NodeReport.copied_groups:type_name -> quire.internal.topology.GroupEpoch
+	32, // 32: quire.internal.topology.NodeReport.empty_groups:type_name -> quire.internal.topology.GroupEpoch
+	32, // 33: quire.internal.topology.NodeReport.handed_off_groups:type_name -> quire.internal.topology.GroupEpoch
+	32, // 34: quire.internal.topology.NodeReport.audited_groups:type_name -> quire.internal.topology.GroupEpoch
+	33, // 35: quire.internal.topology.NodeReport.shards:type_name -> quire.internal.topology.ShardReports
+	31, // 36: quire.internal.topology.NodeReport.index_partitions:type_name -> quire.internal.topology.IndexPartitionReport
+	29, // 37: quire.internal.topology.NodeReport.signals:type_name -> quire.internal.topology.NodeSignals
+	37, // 38: quire.internal.topology.NodeReport.home_latencies:type_name -> quire.internal.topology.HomeLatency
+	2,  // 39: quire.internal.topology.NodeReport.journal_gap_ranges:type_name -> quire.internal.topology.KeyRange
+	2,  // 40: quire.internal.topology.NodeReport.lacking_ranges:type_name -> quire.internal.topology.KeyRange
+	2,  // 41: quire.internal.topology.NodeReport.unreadable_ranges:type_name -> quire.internal.topology.KeyRange
+	38, // 42: quire.internal.topology.NodeReport.group_bytes:type_name -> quire.internal.topology.NodeReport.GroupBytesEntry
+	30, // 43: quire.internal.topology.NodeSignals.round_trips:type_name -> quire.internal.topology.RoundTrip
+	0,  // 44: quire.internal.topology.IndexPartitionReport.obstacle:type_name -> quire.internal.topology.IndexObstacle
+	34, // 45: quire.internal.topology.ShardReports.reports:type_name -> quire.internal.topology.ShardReport
+	35, // 46: quire.internal.topology.ShardReports.stripes:type_name -> quire.internal.topology.StripeReport
+	36, // 47: quire.internal.topology.StripeReport.pieces:type_name -> quire.internal.topology.StripePiece
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_topology_topologypb_topology_proto_init() }

@@ -391,7 +391,9 @@ type SetPin struct {
 	Range *topologypb.KeyRange `protobuf:"bytes,3,opt,name=range,proto3" json:"range,omitempty"`
 	TtlMs uint64               `protobuf:"varint,4,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
 	// The principal whose limit the pin counts toward. Empty for a pin of the system, which has no limit.
-	Owner         string `protobuf:"bytes,5,opt,name=owner,proto3" json:"owner,omitempty"`
+	Owner string `protobuf:"bytes,5,opt,name=owner,proto3" json:"owner,omitempty"`
+	// Refuses the command unless a hold has this id and version.
+	IsHoldRenewal bool `protobuf:"varint,6,opt,name=is_hold_renewal,json=isHoldRenewal,proto3" json:"is_hold_renewal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -459,6 +461,13 @@ func (x *SetPin) GetOwner() string {
 		return x.Owner
 	}
 	return ""
+}
+
+func (x *SetPin) GetIsHoldRenewal() bool {
+	if x != nil {
+		return x.IsHoldRenewal
+	}
+	return false
 }
 
 type RemovePin struct {
@@ -1382,13 +1391,14 @@ const file_internal_ordering_certifier_certifierpb_certifier_proto_rawDesc = "" 
 	"\fSetFeedFloor\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\".\n" +
 	"\x12RaiseConflictFloor\x12\x18\n" +
-	"\aversion\x18\x01 \x01(\x04R\aversion\"\x98\x01\n" +
+	"\aversion\x18\x01 \x01(\x04R\aversion\"\xc0\x01\n" +
 	"\x06SetPin\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x127\n" +
 	"\x05range\x18\x03 \x01(\v2!.quire.internal.topology.KeyRangeR\x05range\x12\x15\n" +
 	"\x06ttl_ms\x18\x04 \x01(\x04R\x05ttlMs\x12\x14\n" +
-	"\x05owner\x18\x05 \x01(\tR\x05owner\"\x1b\n" +
+	"\x05owner\x18\x05 \x01(\tR\x05owner\x12&\n" +
+	"\x0fis_hold_renewal\x18\x06 \x01(\bR\risHoldRenewal\"\x1b\n" +
 	"\tRemovePin\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\"S\n" +
 	"\tHoldLease\x12\x14\n" +

@@ -20,7 +20,12 @@ type Pin struct {
 	Version     keyspace.Version
 	Range       keyspace.Range
 	ExpiresAtMs uint64
+	// EpochBound is positive for a hold, which keeps the chunks below that lease epoch, and has no extent.
+	EpochBound uint64
 }
+
+// IsHold reports whether p keeps chunks instead of versions.
+func (p *Pin) IsHold() bool { return p.EpochBound > 0 }
 
 // Extent is what a pin keeps readable: the versions from Version onward in Range.
 type Extent struct {
@@ -70,6 +75,18 @@ func (t *Table) GetOwnerCount(owner string) int { return t.countByOwner[owner] }
 // HasPin reports whether a pin has id.
 func (t *Table) HasPin(id string) bool { return t.byID.Has(id) }
 
+// FindPin returns the pin with id, or nil.
+func (t *Table) FindPin(id string) *Pin {
+	_, pin, _ := t.byID.Get(id)
+	return pin
+}
+
+// ListPins returns the pins whose ids start with prefix, in id order.
+func (t *Table) ListPins(prefix string) iter.Seq2[string, *Pin] {
+	idRange := keyspace.NewPrefixRange(prefix)
+	return t.byID.Ascend(btreemap.GE(idRange.Start), btreemap.LT(idRange.End))
+}
+
 // SetPin adds pin, or replaces the one with the same id.
 func (t *Table) SetPin(pin *Pin) {
 	t.adjustCounts(pin, 1)
@@ -105,6 +122,9 @@ func (t *Table) adjustCounts(pin *Pin, delta int) {
 	if t.countByOwner[pin.Owner] += delta; t.countByOwner[pin.Owner] == 0 {
 		delete(t.countByOwner, pin.Owner)
 	}
+	if pin.IsHold() {
+		return
+	}
 	extent := pin.GetExtent()
 	_, count, _ := t.countByExtent.Get(extent)
 	if count+delta == 0 {
@@ -117,7 +137,7 @@ func (t *Table) adjustCounts(pin *Pin, delta int) {
 // IsCovered reports whether the table already keeps the extent of pin readable: through the pin with
 // the same id, one with the same range, or one on a prefix that includes the range.
 func (t *Table) IsCovered(pin *Pin) bool {
-	if _, previous, isFound := t.byID.Get(pin.ID); isFound && previous.Version <= pin.Version && previous.Range.Covers(pin.Range) {
+	if _, previous, isFound := t.byID.Get(pin.ID); isFound && !previous.IsHold() && previous.Version <= pin.Version && previous.Range.Covers(pin.Range) {
 		return true
 	}
 	for length := range len(pin.Range.Start) + 1 {
