@@ -10,14 +10,12 @@ import (
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/lifetime"
-	"github.com/palisade-docs/quire/internal/client/freshness"
 	"github.com/palisade-docs/quire/internal/client/routing"
 	"github.com/palisade-docs/quire/internal/rpc/admission"
 	"github.com/palisade-docs/quire/internal/rpc/api"
 	"github.com/palisade-docs/quire/internal/rpc/auth"
 	"github.com/palisade-docs/quire/internal/rpc/pacing"
 	"github.com/palisade-docs/quire/internal/rpc/transport"
-	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
 const (
@@ -61,7 +59,6 @@ type Client struct {
 	// allowsHiddenWrites is true only for Quire's own tools.
 	allowsHiddenWrites bool
 	ignoresRestores    atomic.Bool
-	snapshots          *freshness.Resolver
 	versions           versionTracker
 	transactions       *admission.Controller
 	activity           transactionActivity
@@ -117,7 +114,7 @@ func newClient(config Config) (*Client, error) {
 		renewalSlots: make(chan struct{}, renewalSlotCount),
 	}
 	client.transactions.RecoverWithoutSamples(client.activity.isUnloaded)
-	client.source, client.snapshots = client, freshness.NewResolver(client.tasks, client.resolveVersions)
+	client.source = client
 	client.router = routing.NewRouter(client.pool, client.tasks, config.Endpoints, client.timeout)
 	client.router.SetLineage(config.Lineage)
 	return client, nil
@@ -156,16 +153,6 @@ func (c *Client) GetLineage() string { return c.router.GetLineage() }
 
 func (c *Client) openSession(context.Context) (*session, error) {
 	return &session{client: c}, nil
-}
-
-// resolveVersions implements freshness.SendFunc.
-func (c *Client) resolveVersions(ctx context.Context, request *quirev1.ResolveVersionsRequest) (response *quirev1.ResolveVersionsResponse, _ *routing.Gateway, err error) {
-	options := routing.Options{Gateway: c.router.PickSnapshotGateway(), Kind: routing.KindSnapshot, HedgesEarly: true}
-	response, err = sendRequest(ctx, c, &options, api.ResolveVersions.Call, request)
-	if err == nil {
-		c.router.SetHomePenalties(response.HomePenalties)
-	}
-	return response, options.Gateway, err
 }
 
 // sendRequest is routing.Call with an error of type *Error.

@@ -10,7 +10,7 @@ import (
 
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/base/lifetime"
-	"github.com/palisade-docs/quire/internal/ordering/rangelease"
+	orderinglease "github.com/palisade-docs/quire/internal/ordering/lease"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
@@ -44,7 +44,7 @@ func TestQueuedAttemptsOfAMoveAreBounded(t *testing.T) {
 
 func TestErrorOfTransactionAboveTheLongestLeaseNamesTheCause(t *testing.T) {
 	runWithMock(t, func(t *testing.T, mock *mockCluster, client *quire.Client) {
-		const functionDuration = rangelease.MaxHold + time.Second
+		const functionDuration = orderinglease.MaxHold + time.Second
 		abortAllCommits(mock, 0)
 		for _, testCase := range []struct {
 			options             []quire.TransactOption

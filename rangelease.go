@@ -7,8 +7,7 @@ import (
 
 	"github.com/palisade-docs/quire/internal/base/lifetime"
 	"github.com/palisade-docs/quire/internal/client/routing"
-	"github.com/palisade-docs/quire/internal/data/turn"
-	"github.com/palisade-docs/quire/internal/ordering/rangelease"
+	orderinglease "github.com/palisade-docs/quire/internal/ordering/lease"
 	"github.com/palisade-docs/quire/internal/rpc/api"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
@@ -55,8 +54,8 @@ func (t *transaction) takeLease(ctx context.Context) bool {
 		return false
 	}
 	// A conflict under an earlier lease shows that the renewals were too late for its term.
-	term := max(2*t.conflict.workDuration, 2*time.Duration(t.lease.GetHoldMs())*time.Millisecond, rangelease.DefaultTerm)
-	t.lease = &quirev1.TakeTurnRequest{Name: t.conflict.folder, Lease: t.conflict.lease, HoldMs: uint32(min(term, rangelease.MaxTerm).Milliseconds())}
+	term := max(2*t.conflict.workDuration, 2*time.Duration(t.lease.GetHoldMs())*time.Millisecond, orderinglease.DefaultTerm)
+	t.lease = &quirev1.TakeTurnRequest{Name: t.conflict.folder, Lease: t.conflict.lease, HoldMs: uint32(min(term, orderinglease.MaxTerm).Milliseconds())}
 	response, gateway, err := t.client.waitForLease(ctx, t.gateway, t.lease)
 	if err == nil {
 		t.gateway, t.turnTicket, t.nextSnapshot = gateway, response.Ticket, response.Snapshot
@@ -67,7 +66,7 @@ func (t *transaction) takeLease(ctx context.Context) bool {
 // waitForLease repeats request until its turn has begun, and also returns the gateway that answered.
 func (c *Client) waitForLease(ctx context.Context, gateway *routing.Gateway, request *quirev1.TakeTurnRequest) (*quirev1.TakeTurnResponse, *routing.Gateway, error) {
 	request.TurnId = rand.Uint32() | 1
-	options := routing.Options{Gateway: c.router.PickCommitGateway(gateway, routing.KindCommit), ServerWait: turn.MaxPollWait, HedgeDelay: routing.TransferHedgeDelay}
+	options := routing.Options{Gateway: c.router.PickCommitGateway(gateway, routing.KindCommit), ServerWait: api.MaxTurnWait, HedgeDelay: routing.TransferHedgeDelay}
 	for {
 		if response, err := sendRequest(ctx, c, &options, api.TakeTurn.Call, request); !response.GetIsPending() {
 			return response, options.Gateway, err
@@ -85,7 +84,7 @@ func (c *Client) startLeaseRenewals(ctx context.Context, gateway *routing.Gatewa
 	ctx, cancel := context.WithTimeout(ctx, duration)
 	tasks := lifetime.NewGroup()
 	tasks.Start(func(context.Context) {
-		for options := (routing.Options{Gateway: gateway}); lifetime.Sleep(ctx, rangelease.RenewalInterval); {
+		for options := (routing.Options{Gateway: gateway}); lifetime.Sleep(ctx, orderinglease.RenewalInterval); {
 			_, _ = sendRequest(ctx, c, &options, api.TakeTurn.Call, renewal)
 		}
 	})
@@ -110,7 +109,7 @@ func (t *Tx) leaseRecursiveSources(ctx context.Context) error {
 	if t.canRetry || s.version != 0 || len(prefixes) == 0 {
 		return nil
 	}
-	response, gateway, err := s.client.waitForLease(ctx, s.gateway, &quirev1.TakeTurnRequest{Prefixes: prefixes, HoldMs: uint32(rangelease.DefaultTerm.Milliseconds())})
+	response, gateway, err := s.client.waitForLease(ctx, s.gateway, &quirev1.TakeTurnRequest{Prefixes: prefixes, HoldMs: uint32(orderinglease.DefaultTerm.Milliseconds())})
 	if err == nil {
 		s.gateway, s.turn.ticket, s.version, s.isVerified = gateway, response.Ticket, response.Snapshot, response.Snapshot != 0
 	}

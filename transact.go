@@ -10,7 +10,7 @@ import (
 	"github.com/palisade-docs/quire/internal/base/lifetime"
 	"github.com/palisade-docs/quire/internal/base/tracing"
 	"github.com/palisade-docs/quire/internal/client/routing"
-	"github.com/palisade-docs/quire/internal/ordering/rangelease"
+	orderinglease "github.com/palisade-docs/quire/internal/ordering/lease"
 	"github.com/palisade-docs/quire/internal/rpc/admission"
 	"github.com/palisade-docs/quire/internal/rpc/api"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
@@ -157,11 +157,11 @@ func (t *transaction) runAttempts(ctx context.Context) (Result, error) {
 
 // explainExpiredLease extends the error that ends the retries, if the latest conflicting attempt was too slow for a lease.
 func (t *transaction) explainExpiredLease(ctx context.Context, err error) error {
-	if err == nil || t.conflictWorkDuration <= rangelease.MaxHold || !errors.Is(err, ErrConflict) && !errors.Is(err, ctx.Err()) {
+	if err == nil || t.conflictWorkDuration <= orderinglease.MaxHold || !errors.Is(err, ErrConflict) && !errors.Is(err, ctx.Err()) {
 		return err
 	}
 	explanation := fmt.Sprintf("an attempt of %v conflicted with another writer, and a range lease lasts at most %v; shorten the function or pause the writers",
-		t.conflictWorkDuration.Round(time.Millisecond), rangelease.MaxHold)
+		t.conflictWorkDuration.Round(time.Millisecond), orderinglease.MaxHold)
 	if failure, isOwn := err.(*Error); isOwn { //nolint:errorlint // A wrapper of the function must stay in the chain.
 		extended := *failure
 		extended.Message = fmt.Sprintf("%s (%s)", failure.Message, explanation)
@@ -176,7 +176,7 @@ func (t *transaction) runAttempt(ctx context.Context) (result Result, isRetryabl
 	tx.canRetry, tx.bodies, tx.uploadsAllBodies = true, t.bodies, t.uploadsAllBodies
 	tx.heldLease, tx.session.trace, tx.session.isAdmitted = t.lease.GetLease(), tracing.GetTrace(ctx), true
 	tx.session.turn = sessionTurn{holdMs: t.computeHoldMs(), ticket: t.turnTicket, isRetry: t.conflict != nil && t.conflict.folder != ""}
-	defer t.client.startLeaseRenewals(ctx, t.gateway, t.turnTicket, t.lease, max(renewalFactor*t.attemptDuration, rangelease.DefaultTerm))()
+	defer t.client.startLeaseRenewals(ctx, t.gateway, t.turnTicket, t.lease, max(renewalFactor*t.attemptDuration, orderinglease.DefaultTerm))()
 	startTime := time.Now()
 	tx.session.gateway, tx.session.version, tx.session.isVerified = t.gateway, t.nextSnapshot, t.nextSnapshot != 0
 	if t.ids != nil {
@@ -212,7 +212,7 @@ func (t *transaction) runAttempt(ctx context.Context) (result Result, isRetryabl
 	}
 	tx.isSealed = true
 	if tx.session.turn.ticket != 0 && tx.request == nil {
-		tx.session.endUnusedTurn(ctx.Err() != nil || err != nil || tx.session.turn.listedFolder == nil)
+		tx.session.endTurn(&quirev1.EndTurnRequest{Ticket: tx.session.turn.ticket, IsAbandoned: ctx.Err() != nil || err != nil || tx.session.turn.listedFolder == nil})
 	}
 	if tx.session.turn.listedFolder != nil {
 		startTime = tx.session.turn.grantTime

@@ -3,17 +3,14 @@ package quire
 import (
 	"cmp"
 	"context"
-	"errors"
 	"math"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"time"
 
-	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/object"
 	"github.com/palisade-docs/quire/internal/client/routing"
-	"github.com/palisade-docs/quire/internal/data/turn"
+	orderinglease "github.com/palisade-docs/quire/internal/ordering/lease"
 	"github.com/palisade-docs/quire/internal/rpc/api"
 	"github.com/palisade-docs/quire/internal/rpc/transport"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
@@ -45,7 +42,7 @@ type sessionTurn struct {
 	listing      *quirev1.ListResult
 }
 
-// sendReadInTurn sends request. If it takes a turn, it goes to the folder's home.
+// sendReadInTurn sends request. If it takes a turn, it repeats it while that is pending.
 func (s *session) sendReadInTurn(ctx context.Context, options *routing.Options, request *quirev1.ReadRequest) (*quirev1.ReadResponse, error) {
 	if s.isAdmitted {
 		defer s.client.activity.addActiveCount(1)()
@@ -57,64 +54,28 @@ func (s *session) sendReadInTurn(ctx context.Context, options *routing.Options, 
 	if deadline, isSet := ctx.Deadline(); isSet {
 		request.TimeoutMs = computeTimeoutMs(deadline)
 	}
-	options.Gateway, options.IsForHome, options.Kind = s.client.router.PickHome(request.Lists[0].Prefix), true, routing.KindTurn
-	tenant, _, _ := strings.Cut(request.Lists[0].Prefix, "/")
-	options.BacklogFlow = tenant + "/"
-	readAtHome := s.pollHome
-	if options.Folder, options.HedgesEarly = request.Lists[0].Prefix, options.Gateway.IsOtherMember(); options.HedgesEarly {
-		readAtHome = s.readBesideSnapshot
-	}
-	response, err := readAtHome(ctx, options, request)
-	if len(response.GetLists()) > 0 {
-		s.turn.listing = response.Lists[0]
-	}
-	return response, err
-}
-
-// readBesideSnapshot lets the home answer at its applied version while a gateway takes the fresh snapshot. Only
-// if the home was behind does it read again, in the same turn, and take a snapshot itself.
-func (s *session) readBesideSnapshot(ctx context.Context, options *routing.Options, request *quirev1.ReadRequest) (*quirev1.ReadResponse, error) {
-	query := s.client.snapshots.BeginQuery(request)
-	request.MinSnapshot = keyspace.InitialVersion
-	response, err := s.pollHome(ctx, options, request)
-	if err != nil || !response.MayBeStale {
-		return response, err
-	}
-	switch answer, gateway, err := query.WaitForAnswer(ctx); {
-	case answer.ConfirmResponse(response):
-		// That gateway knows that the sealed sources are unchanged at the snapshot.
-		options.Gateway = gateway
-		return response, nil
-	case ctx.Err() != nil:
-		return nil, newContextError(ctx)
-	case errors.Is(err, ErrUnavailable) || errors.Is(err, ErrOverloaded):
-		return nil, convertError(err)
-	}
-	request.MinSnapshot, request.TurnTicket = 0, response.TurnTicket
-	return s.pollHome(ctx, options, request)
-}
-
-// pollHome repeats request while its turn is pending.
-func (s *session) pollHome(ctx context.Context, options *routing.Options, request *quirev1.ReadRequest) (*quirev1.ReadResponse, error) {
+	options.Gateway, options.Kind = s.client.router.PickTransactionGateway(s.gateway, routing.KindTurn), routing.KindTurn
 	startTime := time.Now()
 	for method := api.Read; ; method = api.ReadPending {
 		response, err := sendRequest(ctx, s.client, options, withCurrentTimeout(method.Call), request)
-		// The later calls of an admitted transaction wait for no other, and only its home knows its ticket.
-		if options.BacklogFlow, options.Kind, options.HedgesEarly = "", routing.KindUnmeasured, false; err != nil {
+		if s.gateway = options.Gateway; err != nil {
+			if s.turn.ticket == 0 {
+				// Any copy of the request may have got the turn.
+				s.endTurn(&quirev1.EndTurnRequest{Name: request.Lists[0].Prefix, TurnId: request.TurnId, IsAbandoned: true})
+			}
 			return nil, err
 		}
-		if response.IsForwarded {
-			s.client.router.RequestLocations()
-		}
-		switch s.gateway, s.turn.ticket = options.Gateway, response.TurnTicket; {
+		switch s.turn.ticket = response.TurnTicket; {
 		case response.TurnRefusal != "":
 			return nil, newError(CodeOverloaded, "%s", response.TurnRefusal)
+		case !response.TurnPending && len(response.Lists) > 0:
+			s.turn.listedFolder, s.turn.grantTime, s.turn.listing = &request.Lists[0].Prefix, time.Now(), response.Lists[0]
+			fallthrough
 		case !response.TurnPending:
-			s.turn.listedFolder, s.turn.grantTime = &request.Lists[0].Prefix, time.Now()
 			return response, nil
 		}
-		// At a fixed interval, the polls of a long queue would take the time in which its home could serve it.
-		options.ServerWait = min(2*time.Since(startTime), turn.MaxPollWait)
+		// At a fixed interval, the polls of a long queue would take the time in which the cluster could serve it.
+		options.Kind, options.HedgesEarly, options.ServerWait = routing.KindUnmeasured, false, min(2*time.Since(startTime), api.MaxTurnWait)
 		request.TurnTicket, request.TurnWaitMs = response.TurnTicket, uint32(options.ServerWait.Milliseconds())
 	}
 }
@@ -123,8 +84,8 @@ func computeTimeoutMs(deadline time.Time) uint32 {
 	return uint32(min(max(time.Until(deadline).Milliseconds(), 1), math.MaxUint32))
 }
 
-// withCurrentTimeout makes each attempt of send state the time that is left by then. A saturated home would otherwise
-// spend its capacity on transactions that cannot commit.
+// withCurrentTimeout makes each attempt of send state the time that is left by then. A saturated folder would otherwise
+// spend its turns on transactions that cannot commit.
 func withCurrentTimeout(send routing.SendFunc[quirev1.ReadRequest, quirev1.ReadResponse]) routing.SendFunc[quirev1.ReadRequest, quirev1.ReadResponse] {
 	return func(ctx context.Context, peer *transport.Peer, request *quirev1.ReadRequest) (*quirev1.ReadResponse, error) {
 		if deadline, isSet := ctx.Deadline(); isSet && int64(request.TimeoutMs)-int64(computeTimeoutMs(deadline)) > maxTimeoutErrorMs {
@@ -160,10 +121,12 @@ func isWholeListing(list *quirev1.List) bool {
 }
 
 func (t *transaction) computeHoldMs() uint32 {
-	return uint32(min(max(2*t.attemptDuration+turnHoldMargin, defaultTurnHold, congestedHoldFactor*t.client.turnCommitDuration.GetMean()), turn.MaxHold).Milliseconds())
+	return uint32(min(max(2*t.attemptDuration+turnHoldMargin, defaultTurnHold, congestedHoldFactor*t.client.turnCommitDuration.GetMean()), orderinglease.MaxFolderTerm).Milliseconds())
 }
 
-// endUnusedTurn lets the next transaction begin without waiting for the turn's timeout.
-func (s *session) endUnusedTurn(isAbandoned bool) {
-	_ = api.EndTurn.Send(s.gateway.GetPeer(), &quirev1.EndTurnRequest{Ticket: s.turn.ticket, IsAbandoned: isAbandoned})
+// endTurn lets the next transaction begin without waiting for the turn's timeout.
+func (s *session) endTurn(request *quirev1.EndTurnRequest) {
+	if s.gateway != nil {
+		_ = api.EndTurn.Send(s.gateway.GetPeer(), request)
+	}
 }

@@ -3,7 +3,7 @@ package quire
 import (
 	"context"
 
-	"github.com/palisade-docs/quire/internal/ordering/rangelease"
+	orderinglease "github.com/palisade-docs/quire/internal/ordering/lease"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
@@ -30,9 +30,9 @@ func (t *Tx) sendUntilDecided(ctx context.Context) error {
 			TurnTicket: response.TurnTicket, GuardVersion: max(response.GuardVersion, previous.GuardVersion), GuardGroup: response.GuardGroup, HeldLease: previous.HeldLease,
 		}
 		if response.HasNewerWrite {
-			t.request.TurnHoldMs = min(2*previous.TurnHoldMs, uint32(rangelease.MaxTerm.Milliseconds()))
+			t.request.TurnHoldMs = min(2*previous.TurnHoldMs, uint32(orderinglease.MaxTerm.Milliseconds()))
 		}
-		stopRenewals := t.session.client.startLeaseRenewals(ctx, t.session.gateway, response.TurnTicket, nil, rangelease.MaxHold)
+		stopRenewals := t.session.client.startLeaseRenewals(ctx, t.session.gateway, response.TurnTicket, nil, orderinglease.MaxHold)
 		err = t.sendRequest(ctx)
 		stopRenewals()
 	}

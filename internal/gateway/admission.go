@@ -12,7 +12,6 @@ import (
 	"github.com/palisade-docs/quire/internal/base/tracing"
 	"github.com/palisade-docs/quire/internal/data/retention"
 	"github.com/palisade-docs/quire/internal/data/shard"
-	"github.com/palisade-docs/quire/internal/data/turn"
 	"github.com/palisade-docs/quire/internal/rpc/admission"
 	"github.com/palisade-docs/quire/internal/rpc/admission/admissionmetrics"
 	"github.com/palisade-docs/quire/internal/rpc/api"
@@ -27,15 +26,6 @@ const (
 	maxLargePageDelay   = 2 * time.Second
 	maxReadCost         = 64
 	getsPerSlot         = 16
-
-	// A transaction takes one turn slot at its home. See journal/hot-replicas.md.
-	turnSlotsPerProcessor = 64
-	maxTurnDelay          = 1600 * time.Millisecond
-	// turnSlotExpiry keeps the rate that expiry alone admits below what a processor can commit.
-	turnSlotExpiry = 200 * time.Millisecond
-	// The calls of TakeTurn at a home take turnCallBytes each, and together the memory divided by turnCallMemoryDivisor.
-	turnCallBytes         = 16 << 10
-	turnCallMemoryDivisor = 8
 
 	// A commit costs an operation for each read and write, and for each bytesPerOperation.
 	commitOperationCount = 1 << 17
@@ -76,10 +66,6 @@ type queues struct {
 	// Those of other nodes' shards then count toward remoteReads instead, since they mostly wait for the network. The read-only
 	// ones skip the first queue, which 4,000 commits a second at 80 ms would fill.
 	remoteReads *admission.Queue
-	// turnSlots bounds the transactions that have a turn at this node, so that their commits are not kept waiting by new ones.
-	turnSlots *admission.Queue
-	// turnCalls bounds the calls of TakeTurn that wait at this home, which would otherwise hold the sum of all nodes' budgets.
-	turnCalls *admission.Queue
 	// largePages keeps the listings that exceed smallPageBytes to half of the processors.
 	largePages *admission.Queue
 	// transactions keeps the excess of small commits waiting before anything is planned or stored. commits bounds the size of all.
@@ -90,19 +76,17 @@ type queues struct {
 	leaseSlots *admission.Queue
 }
 
-func newQueues(registerer prometheus.Registerer, memoryBytes int64) queues {
+func newQueues(registerer prometheus.Registerer) queues {
 	created := queues{
 		requests:     &admission.Queue{Name: "request slots", Capacity: requestSlotCount, MaxDelay: maxReadDelay, HasExpiry: true},
 		remoteReads:  &admission.Queue{Name: "remote read slots", Capacity: remoteReadSlotCount, MaxDelay: maxReadDelay, HasExpiry: true},
-		turnSlots:    &admission.Queue{Name: turn.SlotQueueName, Capacity: int64(turnSlotsPerProcessor * runtime.GOMAXPROCS(0)), MaxDelay: maxTurnDelay, HasExpiry: true, MinExpiry: turnSlotExpiry},
-		turnCalls:    &admission.Queue{Name: "turn call bytes", Capacity: memoryBytes / turnCallMemoryDivisor},
 		largePages:   &admission.Queue{Name: "large page slots", Capacity: admission.ComputeSlotCapacity(int64(max(2, runtime.GOMAXPROCS(0)/2))), MaxDelay: maxLargePageDelay, HasExpiry: true},
 		transactions: admission.NewController("transactions", initialCommitLimit, maxEntranceDelay),
 		commits:      &admission.Queue{Name: "commit operations", Capacity: commitOperationCount, MaxDelay: maxCommitDelay},
 		erasures:     &admission.Queue{Name: "erasure bytes", Capacity: erasureBytesInProgress, MaxDelay: maxCommitDelay},
 		leaseSlots:   &admission.Queue{Name: "lease slots", Capacity: leaseSlotCount, MaxDelay: maxLeaseDelay},
 	}
-	admissionmetrics.RegisterQueues(registerer, created.requests, created.remoteReads, created.turnSlots, created.turnCalls, created.largePages, &created.transactions.Queue, created.commits, created.erasures, created.leaseSlots)
+	admissionmetrics.RegisterQueues(registerer, created.requests, created.remoteReads, created.largePages, &created.transactions.Queue, created.commits, created.erasures, created.leaseSlots)
 	return created
 }
 

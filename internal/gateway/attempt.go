@@ -5,9 +5,9 @@ import (
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/object"
-	"github.com/palisade-docs/quire/internal/data/turn"
 	"github.com/palisade-docs/quire/internal/gateway/quota"
 	"github.com/palisade-docs/quire/internal/ordering/certifier"
+	"github.com/palisade-docs/quire/internal/ordering/lease"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
@@ -28,9 +28,11 @@ type commitAttempt struct {
 	// archive is the value of object.TagArchive, or nil.
 	archive []byte
 	// revert is nil unless the commit has planned one.
-	revert     *quirev1.RevertResult
-	turnTicket turn.Ticket
-	lease      commitLease
+	revert *quirev1.RevertResult
+	// turnTicket is the lease of the request, or 0. hasEndedTurn is set once the record has reached the table of folder leases.
+	turnTicket   lease.ID
+	hasEndedTurn bool
+	lease        commitLease
 	// group and guard are nil for most commits.
 	guard *WriteGuard
 	group *quirev1.WriteGroup

@@ -10,11 +10,9 @@ import (
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/object"
 	"github.com/palisade-docs/quire/internal/base/tracing"
-	"github.com/palisade-docs/quire/internal/cluster/homebalance"
-	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/data/blob"
 	"github.com/palisade-docs/quire/internal/ordering/certifier"
-	"github.com/palisade-docs/quire/internal/rpc/hedge"
+	"github.com/palisade-docs/quire/internal/ordering/sequencer"
 	"github.com/palisade-docs/quire/internal/rpc/pacing"
 	"github.com/palisade-docs/quire/internal/storage/throttle"
 )
@@ -53,24 +51,20 @@ type batchItem struct {
 type commitBatch struct {
 	bundles   blob.Batch
 	byteCount int
-	homeCalls []*homeCall
 	traces    tracing.Group
-	// stored is closed when ref or storeErr is set.
-	stored   chan struct{}
-	ref      object.BatchRef
-	storeErr error
-	// undecided counts the members that have neither joined the next proposal nor left the batch.
-	undecided sync.WaitGroup
-	// done is closed when that proposal has ended.
+	// stored is closed when storeTime, and ref or storeErr, are set.
+	stored    chan struct{}
+	storeTime time.Time
+	ref       object.BatchRef
+	storeErr  error
+	// ready has the members whose checks have ended before storeTime. batcher.mutex guards both.
+	ready []*storedItem
+	// done is closed when their proposal has ended.
 	done chan struct{}
 }
 
 // batcher stores the bundles of concurrent commits together, and then has their records proposed together.
 type batcher struct {
-	nodeID          topology.NodeID
-	homeHedger      hedge.Hedger
-	peers           *topology.Peers
-	homeMeter       *homebalance.Meter
 	blobs           *blob.Client
 	proposer        *proposer
 	background      throttle.Budget
@@ -90,7 +84,7 @@ type batcher struct {
 
 func newBatcher(config Config, metrics *metrics) *batcher {
 	return &batcher{
-		nodeID: config.NodeID, peers: config.Peers, homeMeter: config.HomeMeter, blobs: config.Blobs, proposer: newProposer(config.Sequencer, metrics), background: config.Background, metrics: metrics,
+		blobs: config.Blobs, proposer: newProposer(config.Sequencer, metrics), background: config.Background, metrics: metrics,
 		slots: make(chan struct{}, maxPendingBatches), bulkSlot: make(chan struct{}, 1),
 	}
 }
@@ -99,56 +93,49 @@ func newBatcher(config Config, metrics *metrics) *batcher {
 // context: a batch serves many callers, and every step of it has a timeout.
 func (b *batcher) submit(item batchItem) (certifier.Outcome, keyspace.Version, error) {
 	if item.bundle == nil {
-		return b.proposeLate(newStoredItem(item)).getOutcome(0)
+		return getOutcome(b.proposeItem(newStoredItem(item)), 0)
 	}
-	return b.proposeWithBatch(b.storeItem(item, nil)).getOutcome(0)
+	return getOutcome(b.proposeItem(b.addItem(item)), 0)
 }
 
-// storeItem stores the bundles of item and sends registrations meanwhile. Its batch then waits until the caller has
-// called either proposeWithBatch or leaveBatch, so the caller must not block before that.
-func (b *batcher) storeItem(item batchItem, registrations []registration) (storedItem, *commitBatch) {
-	defer item.trace.StartSpan("gateway.batch").End()
+// addItem adds the bundles of item to the open batch. It does not block.
+func (b *batcher) addItem(item batchItem) *storedItem {
 	stored := newStoredItem(item)
 	b.mutex.Lock()
+	defer b.mutex.Unlock()
 	batch := b.open
 	if batch == nil || batch.byteCount+stored.byteCount > maxBatchBytes {
 		batch = b.openBatch(stored.byteCount)
 	}
-	stored.run.FirstIndex = uint32(len(batch.bundles.Bundles))
+	stored.batch, stored.addTime, stored.Run.FirstIndex = batch, time.Now(), uint32(len(batch.bundles.Bundles))
 	batch.addBundles(&item)
-	for index := range registrations {
-		batch.homeCalls = registrations[index].joinCall(batch.homeCalls)
-		registrations[index].call.traces.AddMember(item.trace)
-	}
 	batch.traces.AddMember(item.trace)
 	batch.byteCount += stored.byteCount
-	batch.undecided.Add(1)
-	b.mutex.Unlock()
-
-	<-batch.stored
-	stored.run.Ref, stored.err = batch.ref, batch.storeErr
-	return stored, batch
+	return stored
 }
 
-// proposeWithBatch returns the decisions of stored, which is proposed with the other members of batch.
-func (b *batcher) proposeWithBatch(stored storedItem, batch *commitBatch) entryResult {
-	defer stored.trace.StartSpan("gateway.proposal").End()
-	pending := b.proposer.addItem(stored)
-	batch.undecided.Done()
-	return pending.waitForResult()
-}
-
-// leaveBatch lets the other members be proposed without the caller, who may call proposeLate.
-func (c *commitBatch) leaveBatch() { c.undecided.Done() }
-
-// proposeLate returns the decisions of stored. It joins the proposal of the next batch, if that is due soon.
-func (b *batcher) proposeLate(stored storedItem) entryResult {
-	defer stored.trace.StartSpan("gateway.late_proposal").End()
-	pending := b.proposer.addItem(stored)
-	if pending.isFirst() {
-		b.proposer.sendUnlessClosed(pending.proposal, b.duration.StretchInterval(b.getSpacing())*time.Duration(min(b.storingCount.Load(), 1)))
+// proposeItem returns the decision of stored, which is proposed with its batch. If that has gone ahead, it joins the
+// proposal of the next one, provided that is due soon.
+func (b *batcher) proposeItem(stored *storedItem) sequencer.Decision {
+	batch := stored.batch
+	b.mutex.Lock()
+	isLate := batch == nil || !batch.storeTime.IsZero()
+	if !isLate {
+		batch.ready = append(batch.ready, stored)
 	}
-	return pending.waitForResult()
+	if b.mutex.Unlock(); isLate {
+		defer stored.trace.StartSpan("gateway.late_proposal").End()
+		b.metrics.lateCount.Inc()
+		b.proposer.sendLateItem(stored, b.duration.StretchInterval(b.getSpacing())*time.Duration(min(b.storingCount.Load(), 1)))
+		return b.proposer.waitForDecision(stored)
+	}
+	<-batch.done
+	decision := b.proposer.waitForDecision(stored)
+	if stored.trace != nil {
+		stored.trace.AddSpan("gateway.batch", stored.addTime, batch.storeTime)
+		stored.trace.AddSpan("gateway.proposal", batch.storeTime, time.Now())
+	}
+	return decision
 }
 
 func (c *commitBatch) addBundles(item *batchItem) {
@@ -198,18 +185,17 @@ func (b *batcher) runBatch(batch *commitBatch, firstItemBytes int) {
 		slots = b.bulkSlot
 	}
 	batch.storeErr = b.closeBatch(ctx, batch, slots)
-	for _, call := range batch.homeCalls {
-		go call.sendRequest(b)
-	}
 	if batch.storeErr == nil {
 		defer func() { <-slots }()
 		batch.ref, batch.storeErr = b.storeBundles(batch.traces.Attach(ctx), batch.bundles)
 		batch.traces.Finish()
 	}
+	b.mutex.Lock()
+	batch.storeTime = time.Now()
+	b.mutex.Unlock()
 	close(batch.stored)
-	batch.undecided.Wait()
 	b.storingCount.Add(-1)
-	if b.proposer.sendOpenProposal() && slots == b.slots {
+	if b.proposer.sendItems(batch.ready) && slots == b.slots {
 		duration := time.Since(startTime)
 		b.background.ObserveLatency(throttle.SourceCommit, duration)
 		b.duration.AddSample(duration)

@@ -8,7 +8,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/palisade-docs/quire/internal/ordering/rangelease"
+	"github.com/palisade-docs/quire/internal/ordering/lease"
 	"github.com/palisade-docs/quire/internal/rpc/api"
 	"github.com/palisade-docs/quire/internal/rpc/transport"
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
@@ -30,7 +30,7 @@ func TestCanceledRecursiveWriteLeavesNoLease(t *testing.T) {
 			cancel()
 			time.Sleep(50 * time.Millisecond)
 			startTime := time.Now()
-			if _, err := client.Put(t.Context(), "tree/file", nil); err != nil || time.Since(startTime) > rangelease.DefaultTerm/2 {
+			if _, err := client.Put(t.Context(), "tree/file", nil); err != nil || time.Since(startTime) > lease.DefaultTerm/2 {
 				t.Fatalf("after a delete with a timeout of %v, a put took %v of simulated time (error %v)", timeout, time.Since(startTime), err)
 			}
 		}
@@ -43,7 +43,7 @@ func TestVanishedWaitersDelayAWriterByOneTermInTotal(t *testing.T) {
 		for turnID := range uint32(20) {
 			// None of these callers repeats or ends its request.
 			callers.Go(func() {
-				request := &quirev1.TakeTurnRequest{Prefixes: []string{"source/"}, HoldMs: uint32(rangelease.MaxTerm.Milliseconds()), TurnId: turnID + 1}
+				request := &quirev1.TakeTurnRequest{Prefixes: []string{"source/"}, HoldMs: uint32(lease.MaxTerm.Milliseconds()), TurnId: turnID + 1}
 				if _, err := api.TakeTurn.Call(f.Context(), f.peers[0], request); err != nil {
 					f.Error(err)
 				}
@@ -51,7 +51,7 @@ func TestVanishedWaitersDelayAWriterByOneTermInTotal(t *testing.T) {
 		}
 		callers.Wait()
 		startTime := time.Now()
-		if _, err := f.client.Put(f.Context(), "source/key", nil); err != nil || time.Since(startTime) > rangelease.MaxTerm+2*time.Second {
+		if _, err := f.client.Put(f.Context(), "source/key", nil); err != nil || time.Since(startTime) > lease.MaxTerm+2*time.Second {
 			f.Errorf("Put returned %v after %v of simulated time", err, time.Since(startTime))
 		}
 	})

@@ -9,8 +9,8 @@ import (
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
-	"github.com/palisade-docs/quire/internal/data/turn"
 	"github.com/palisade-docs/quire/internal/ordering/certifier"
+	"github.com/palisade-docs/quire/internal/ordering/lease"
 	"github.com/palisade-docs/quire/internal/rpc/admission"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
@@ -22,7 +22,7 @@ const mutationCost = 10 * time.Microsecond
 func (g *Gateway) Commit(ctx context.Context, request *quirev1.CommitRequest) (*quirev1.CommitResponse, error) {
 	startTime := time.Now()
 	attempt := &commitAttempt{
-		id: request.Id, principalName: getPrincipalName(ctx), group: request.WriteGroup, guard: GetWriteGuard(ctx), turnTicket: turn.Ticket(request.TurnTicket),
+		id: request.Id, principalName: getPrincipalName(ctx), group: request.WriteGroup, guard: GetWriteGuard(ctx), turnTicket: lease.ID(request.TurnTicket),
 	}
 	attempt.dependsOnWrites, attempt.guardVersion, attempt.record.IgnoresRestore = request.DependsOnWrites, request.GuardVersion, request.IgnoresRestore
 	attempt.guardGroup, attempt.lease.reservedMs = request.GuardGroup, request.TurnHoldMs
@@ -30,11 +30,11 @@ func (g *Gateway) Commit(ctx context.Context, request *quirev1.CommitRequest) (*
 		// The gateway chooses the guard.
 		attempt.guardVersion, attempt.guardGroup = 0, 0
 	}
-	if attempt.turnTicket.HasLease() {
+	if attempt.turnTicket.HasRanges() {
 		g.holdRangeLease(attempt, attempt.turnTicket)
 	}
 	response, err := g.decideRequest(ctx, request, attempt)
-	g.endOwnTurn(attempt)
+	g.endFolderLease(attempt)
 	g.endRangeLease(ctx, attempt, request, response, err)
 	if err == nil {
 		response.IsNodeSlow, response.PrimaryNodeId = g.isMarkedSlow(), g.config.View.GetState().PrimaryID

@@ -12,15 +12,16 @@ import (
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/lifetime"
 	"github.com/palisade-docs/quire/internal/base/tracing"
-	"github.com/palisade-docs/quire/internal/data/turn"
 	"github.com/palisade-docs/quire/internal/ordering/certifier"
-	"github.com/palisade-docs/quire/internal/ordering/rangelease"
+	"github.com/palisade-docs/quire/internal/ordering/lease"
+	"github.com/palisade-docs/quire/internal/ordering/sequencer"
 	"github.com/palisade-docs/quire/internal/ordering/sequencer/sequencerpb"
+	"github.com/palisade-docs/quire/internal/rpc/api"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
 // recordLeaseTerm covers the way from a grant to the leader.
-const recordLeaseTerm = 2 * rangelease.RenewalInterval
+const recordLeaseTerm = 2 * lease.RenewalInterval
 
 // refusedLeaseDelay is the time between two proposals of a blocked record without a position in the queue.
 const refusedLeaseDelay = 500 * time.Millisecond
@@ -30,7 +31,7 @@ var errLeasePending = errcode.New(errcode.Overloaded, "other transactions hold o
 // commitLease is the range lease that a commit holds or waits for.
 type commitLease struct {
 	// ticket is 0 without a lease, and renewals is then nil.
-	ticket   turn.Ticket
+	ticket   lease.ID
 	renewals *lifetime.Group
 	// reservedMs is CommitRequest.TurnHoldMs.
 	reservedMs uint32
@@ -40,21 +41,21 @@ type commitLease struct {
 	hasTimedOut bool
 }
 
-// waitWithoutPosition delays a blocked record for which the leader's queue has no room. After turn.MaxPollWait in
+// waitWithoutPosition delays a blocked record for which the leader's queue has no room. After api.MaxTurnWait in
 // total it returns errLeasePending. A record that passed the lease instead would abort its holder.
 func (l *commitLease) waitWithoutPosition(ctx context.Context) error {
 	l.refusalCount++
-	if !lifetime.Sleep(ctx, lifetime.AddJitter(refusedLeaseDelay)) || time.Duration(l.refusalCount)*refusedLeaseDelay >= turn.MaxPollWait {
+	if !lifetime.Sleep(ctx, lifetime.AddJitter(refusedLeaseDelay)) || time.Duration(l.refusalCount)*refusedLeaseDelay >= api.MaxTurnWait {
 		return errLeasePending
 	}
 	return nil
 }
 
 // holdRangeLease renews the lease of ticket until endRangeLease.
-func (g *Gateway) holdRangeLease(attempt *commitAttempt, ticket turn.Ticket) {
+func (g *Gateway) holdRangeLease(attempt *commitAttempt, ticket lease.ID) {
 	attempt.lease.ticket, attempt.lease.renewals = ticket, lifetime.NewGroup()
 	attempt.lease.renewals.Start(func(ctx context.Context) {
-		for lifetime.Sleep(ctx, rangelease.RenewalInterval) {
+		for lifetime.Sleep(ctx, lease.RenewalInterval) {
 			// A lease that is not renewed costs only a retry.
 			_, _ = g.config.Sequencer.RequestLease(ctx, &sequencerpb.LeaseRequest{Id: uint64(ticket), IsRenewal: true}, 0)
 		}
@@ -83,7 +84,7 @@ func (g *Gateway) acquireRangeLease(ctx context.Context, attempt *commitAttempt,
 			id := certifier.NewTransactionID(attempt.principalName, attempt.id)
 			randomBits = binary.LittleEndian.Uint64(id.Hash[:])
 		}
-		g.holdRangeLease(attempt, turn.NewLeaseTicket(randomBits))
+		g.holdRangeLease(attempt, lease.NewRangeID(randomBits))
 	}
 	request.Id, request.Principal = uint64(attempt.lease.ticket), attempt.principalName
 	grant, err := g.config.Sequencer.RequestLease(ctx, request, timeout)
@@ -113,7 +114,7 @@ func (g *Gateway) leaseRecursiveSources(ctx context.Context, attempt *commitAtte
 		}
 	}
 	request := newLeaseRequest(keyspace.NewRangeSet(sources...), keyspace.NewRangeSet(targets...))
-	request.Kind, request.TermMs, request.IsGuarded = uint32(rangelease.KindShort), uint32(rangelease.DefaultTerm.Milliseconds()), attempt.guard != nil
+	request.Kind, request.TermMs, request.IsGuarded = uint32(lease.KindShort), uint32(lease.DefaultTerm.Milliseconds()), attempt.guard != nil
 	grant, err := g.acquireRangeLease(ctx, attempt, request, maxTurnWait)
 	if request.IsGuarded {
 		attempt.guardVersion, attempt.guardGroup = grant.GetGuardVersion(), grant.GetGuardGroup()
@@ -128,7 +129,7 @@ func (a *commitAttempt) needsRecordLease(outcome *certifier.Outcome) bool {
 
 // leaseRecord waits in the queue after attempt.outcome, and returns nil when stored may be proposed again. It returns
 // errLeasePending if the wait is long, or if the record needs a new guard, which only its running caller may set.
-func (g *Gateway) leaseRecord(ctx context.Context, attempt *commitAttempt, stored *storedItem) error {
+func (g *Gateway) leaseRecord(ctx context.Context, attempt *commitAttempt, stored *sequencer.Item) error {
 	defer tracing.StartSpan(ctx, "gateway.lease").End()
 	record, guard, hasNewerWrite := &attempt.record, attempt.guard, attempt.outcome.Status == certifier.StatusNewerWrite
 	if attempt.isContended = true; hasNewerWrite {
@@ -139,11 +140,11 @@ func (g *Gateway) leaseRecord(ctx context.Context, attempt *commitAttempt, store
 			}
 		}
 	}
-	grant, err := g.acquireRangeLease(ctx, attempt, attempt.buildRecordLeaseRequest(), turn.MaxPollWait)
+	grant, err := g.acquireRangeLease(ctx, attempt, attempt.buildRecordLeaseRequest(), api.MaxTurnWait)
 	if err != nil {
 		return err
 	}
-	if stored.leaseID = uint64(attempt.lease.ticket); grant.IsRefused && !hasNewerWrite {
+	if stored.RangeLeaseID = attempt.lease.ticket; grant.IsRefused && !hasNewerWrite {
 		if err := attempt.lease.waitWithoutPosition(ctx); err != nil {
 			return err
 		}
@@ -158,7 +159,7 @@ func (g *Gateway) leaseRecord(ctx context.Context, attempt *commitAttempt, store
 	case guard != nil:
 		err = guard.checkVersion(ctx, attempt.guardVersion)
 		guard.protectRecord(attempt, g.getTokenScopes())
-		stored.run.Records[0] = certifier.AppendRecord(nil, record)
+		stored.Run.Records[0] = certifier.AppendRecord(nil, record)
 	case hasNewerWrite || grant.GuardGroup != 0 && attempt.lease.reservedMs != 0:
 		err = errLeasePending
 	}

@@ -18,7 +18,6 @@ func (g *Gateway) ResolveVersions(ctx context.Context, request *quirev1.ResolveV
 		return nil, err
 	}
 	response := &quirev1.ResolveVersionsResponse{Snapshot: snapshot, EquivalentVersions: make([]uint64, len(request.Keys))}
-	response.HomePenalties = g.config.View.GetState().HomePenalties
 	for index, key := range request.Keys {
 		response.EquivalentVersions[index] = g.shards.writes.FindEquivalentVersion(snapshot, key)
 	}

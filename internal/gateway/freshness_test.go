@@ -11,8 +11,11 @@ import (
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/object"
+	"github.com/palisade-docs/quire/internal/cluster/placement"
+	"github.com/palisade-docs/quire/internal/node"
 	"github.com/palisade-docs/quire/internal/rpc/api"
 	"github.com/palisade-docs/quire/internal/rpc/transport"
+	"github.com/palisade-docs/quire/internal/testing/testcluster"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
@@ -32,14 +35,14 @@ func (f *separatedFixture) commitWithoutReplicas(addWrites func(*quire.Tx)) quir
 	if err != nil {
 		f.Fatal(err)
 	}
-	// A feed frame that waits behind the same partition as a forwarded read would reach the home first.
+	// A feed frame that waits behind the same partition as a forwarded read would reach the replica first.
 	for gatewayIndex := 3; gatewayIndex < storageIndexes[0]; gatewayIndex++ {
 		for _, storageIndex := range storageIndexes {
 			f.cluster.Network.SetBlocked(f.cluster.GetAddress(gatewayIndex), f.cluster.GetAddress(storageIndex), false)
 			f.cluster.Network.SetBlocked(f.cluster.GetAddress(storageIndex), f.cluster.GetAddress(gatewayIndex), false)
 		}
 	}
-	// The commit's delayed registration, for which a turn would wait, expires meanwhile.
+	// The gateways reconnect meanwhile.
 	time.Sleep(300 * time.Millisecond)
 	return acknowledged
 }
@@ -111,7 +114,7 @@ func (f *separatedFixture) openPeer(index int) *transport.Peer {
 	return pool.GetPeer(transport.Target{Address: f.cluster.GetAddress(index)})
 }
 
-func TestHomeBelowTheReadFloorReadsAfresh(t *testing.T) {
+func TestReplicaBelowTheReadFloorReadsAfresh(t *testing.T) {
 	options := quire.InitOptions{ConflictWindow: time.Second, ReadWindow: 2 * time.Second}
 	runWithSeparateRolesAndOptions(t, options, func(f *separatedFixture) {
 		f.putObjects(map[string]string{"a/key": "1"})
@@ -128,12 +131,12 @@ func TestHomeBelowTheReadFloorReadsAfresh(t *testing.T) {
 			leaderIndex := f.cluster.FindLeader()
 			f.cluster.Partition([]int{index}, slices.DeleteFunc([]int{0, 1, 2}, func(voter int) bool { return voter == leaderIndex }))
 			f.cluster.Restart(index)
-			peer := f.openPeer(index)
+			peers := []*transport.Peer{f.openPeer(index), f.openPeer(3), f.openPeer(4), f.openPeer(5)}
 			var readers sync.WaitGroup
 			for number := range 200 {
 				readers.Go(func() {
-					request := &quirev1.ReadRequest{Lists: []*quirev1.List{{Prefix: fmt.Sprintf("%d/", number)}}, TurnHoldMs: 1, MinSnapshot: 1}
-					if _, err := api.Read.Call(f.Context(), peer, request); errcode.Has(err, errcode.SnapshotTooOld) {
+					request := &quirev1.ReadRequest{Lists: []*quirev1.List{{Prefix: fmt.Sprintf("%d/", number)}}, TurnHoldMs: 1}
+					if _, err := api.Read.Call(f.Context(), peers[number%len(peers)], request); errcode.Has(err, errcode.SnapshotTooOld) {
 						f.Errorf("a read without a snapshot returned %v", err)
 					}
 				})
@@ -146,22 +149,21 @@ func TestHomeBelowTheReadFloorReadsAfresh(t *testing.T) {
 }
 
 func TestAlteredSealedSourceIsRefused(t *testing.T) {
-	runWithCluster(t, func(f *fixture) {
+	roles := []string{placement.RoleGateway, placement.RoleStorage, placement.RoleVoter}
+	options := testcluster.Options{NodeCount: len(roles), Init: quire.InitOptions{FaultTolerance: new(0)}, ConfigureNode: func(index int, config *node.Config) { config.Role = roles[index] }}
+	runWithOptions(t, options, func(f *fixture) {
 		f.commitWrites(newPut("a/1", "one"))
 		version := f.commitWrites(newPut("a/2", "two"))
-		var sealed []byte
-		for _, peer := range f.peers {
-			response, err := api.Read.Call(f.Context(), peer, &quirev1.ReadRequest{Lists: []*quirev1.List{{Prefix: "a/", Packed: true}}, TurnHoldMs: 1, MinSnapshot: version})
-			if err != nil {
-				f.Fatal(err)
-			}
-			// Only a forwarded read has seals here.
-			_ = object.VisitDescriptors(response.Lists[0].PackedEntries, response.Lists[0].SealedTails, func(key, header, tail []byte, _ bool) {
-				if string(key) == "a/1" {
-					sealed = slices.Concat(header, tail, response.Lists[0].SealSuffix)
-				}
-			})
+		response, err := api.Read.Call(f.Context(), f.peers[0], &quirev1.ReadRequest{Lists: []*quirev1.List{{Prefix: "a/", Packed: true}}, TurnHoldMs: 1})
+		if err != nil {
+			f.Fatal(err)
 		}
+		var sealed []byte
+		_ = object.VisitDescriptors(response.Lists[0].PackedEntries, response.Lists[0].SealedTails, func(key, header, tail []byte, _ bool) {
+			if string(key) == "a/1" {
+				sealed = slices.Concat(header, tail, response.Lists[0].SealSuffix)
+			}
+		})
 		moveSealed := func(from string, snapshot uint64, source []byte) error {
 			request := newRequest(newMove(&quirev1.Transfer{From: from, To: "b", SealedSource: source}))
 			request.Snapshot = snapshot

@@ -8,8 +8,6 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/palisade-docs/quire/internal/ordering/recency"
-	"github.com/palisade-docs/quire/internal/rpc/api"
-	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
 // modelCommit writes key. One without a key is the initial version or the end of a version gap.
@@ -42,11 +40,10 @@ func summarizeModelCommits(history []modelCommit, seed recency.Seed, afterIndex,
 func checkModelReplicas(t *rapid.T, table *recency.Table, dropped, history []modelCommit) {
 	for _, snapshot := range history {
 		for _, folder := range []string{"a/", "a/b/", "c/"} {
-			answer := api.Freshness{Snapshot: snapshot.version, EquivalentVersion: table.FindEquivalentVersion(snapshot.version, folder)}
+			minVersion := table.FindEquivalentVersion(snapshot.version, folder)
 			for _, applied := range [][]modelCommit{dropped, history} {
 				for _, last := range applied {
-					response := &quirev1.ReadResponse{Snapshot: last.version}
-					if !answer.ConfirmResponse(response) {
+					if last.version < minVersion {
 						continue
 					}
 					// A replica that is ahead answers at its own version, which was committed after the read began.
@@ -54,8 +51,8 @@ func checkModelReplicas(t *rapid.T, table *recency.Table, dropped, history []mod
 					if last.version < snapshot.version {
 						expected = listModelFolder(history, folder, snapshot.version)
 					}
-					if actual := listModelFolder(applied, folder, last.version); response.Snapshot != max(last.version, snapshot.version) || !slices.Equal(actual, expected) {
-						t.Fatalf("%q at version %d passed for snapshot %d with %v, expected %v", folder, last.version, response.Snapshot, actual, expected)
+					if actual := listModelFolder(applied, folder, last.version); !slices.Equal(actual, expected) {
+						t.Fatalf("%q at version %d passed for snapshot %d with %v, expected %v", folder, last.version, snapshot.version, actual, expected)
 					}
 				}
 			}

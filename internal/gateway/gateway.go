@@ -3,17 +3,14 @@ package gateway
 import (
 	"context"
 	"sync/atomic"
-	"time"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/cluster/environment"
-	"github.com/palisade-docs/quire/internal/cluster/homebalance"
 	"github.com/palisade-docs/quire/internal/cluster/statistics"
 	"github.com/palisade-docs/quire/internal/cluster/tokentable"
 	"github.com/palisade-docs/quire/internal/data/blob"
 	"github.com/palisade-docs/quire/internal/data/shard"
-	"github.com/palisade-docs/quire/internal/data/turn"
 	"github.com/palisade-docs/quire/internal/gateway/quota"
 	"github.com/palisade-docs/quire/internal/ordering/sequencer"
 	"github.com/palisade-docs/quire/internal/rpc/auth"
@@ -24,14 +21,10 @@ type Config struct {
 	environment.Environment
 	Sequencer *sequencer.Client
 	Shards    *shard.Router
-	Turns     *turn.Table
 	Blobs     *blob.Client
 	Garbage   GarbageHints
 	// TokenScopes follows the tokens that the node knows.
 	TokenScopes *tokentable.Scopes
-	// IsBusy reports whether the node's processors may be saturated.
-	IsBusy    func() bool
-	HomeMeter *homebalance.Meter
 	// GetSecrets returns the keys of upload tokens and sealed descriptors.
 	GetSecrets func() auth.Secrets
 }
@@ -54,8 +47,6 @@ type Gateway struct {
 
 	quotas      *quota.Enforcer
 	tokenScopes atomic.Pointer[tokenScopes]
-	// outageEndTime is when waitForTurnReplica last reached a leader after a period without one, or nil.
-	outageEndTime atomic.Pointer[time.Time]
 }
 
 // New returns a Gateway and registers the calls of other gateways. It starts no goroutine that outlives a call.
@@ -64,14 +55,11 @@ func New(config Config) *Gateway {
 	shards := shardReader{router: config.Shards, writes: &config.Sequencer.RecentWrites, view: config.View, cache: new(readCache)}
 	g := &Gateway{
 		config: config, shards: shards, metrics: metrics, batcher: newBatcher(config, metrics),
-		queues: newQueues(config.Metrics, config.GetMemoryBytes()),
+		queues: newQueues(config.Metrics),
 		sealer: &descriptorSealer{getSecrets: config.GetSecrets},
 	}
 	g.quotas = quota.NewEnforcer(config.NodeID, config.View, config.Sequencer, config.Shards, g.advanceVersion)
-	readAtHomeMethod.WithResponseAdmission().Handle(config.Server, g.handleForwardedRead)
-	takeTurnMethod.Handle(config.Server, g.takeTurnAtHome)
-	beginWritesMethod.Handle(config.Server, g.handleBeginWrites)
-	endCommitMethod.HandleInOrder(config.Server, g.handleEndCommit)
+	readAtReplicaMethod.WithResponseAdmission().Handle(config.Server, g.handleReplicaRead)
 	return g
 }
 

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/cluster/placement"
 )
 
@@ -18,8 +19,11 @@ func TestLateRecordsShareLogEntries(t *testing.T) {
 	runWithSeparateRoles(t, func(f *separatedFixture) {
 		const gatewayIndex, commitCount = 3, 500
 		f.client = f.cluster.Connect(gatewayIndex)
-		bodies := map[string]string{"a/first": "1"}
-		f.putObjects(bodies)
+		sources, bodies := map[string]string{}, map[string]string{}
+		for index := range commitCount {
+			sources[fmt.Sprintf("source%d/key", index)] = fmt.Sprint(index)
+		}
+		f.putObjects(sources)
 		for index, role := range separateMachines.roles {
 			if role == placement.RoleStorage {
 				f.cluster.Network.SetSendDelay(f.cluster.GetAddress(index), 100*time.Millisecond)
@@ -30,8 +34,9 @@ func TestLateRecordsShareLogEntries(t *testing.T) {
 			key, body := fmt.Sprintf("folder%d/key", index), fmt.Sprint(index)
 			bodies[key] = body
 			clients.Go(func() {
-				if _, err := f.client.Put(f.Context(), key, []byte(body)); err != nil {
-					f.Errorf("put %q: %v", key, err)
+				folder := fmt.Sprintf("source%d/", index)
+				if _, err := f.transactInFolder(folder, 0, func(tx *quire.Tx) { tx.Move(folder+"key", key) }); err != nil {
+					f.Errorf("move to %q: %v", key, err)
 				}
 			})
 		}

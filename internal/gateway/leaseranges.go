@@ -7,7 +7,7 @@ import (
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
-	"github.com/palisade-docs/quire/internal/ordering/rangelease"
+	"github.com/palisade-docs/quire/internal/ordering/lease"
 	"github.com/palisade-docs/quire/internal/ordering/sequencer/sequencerpb"
 	"github.com/palisade-docs/quire/internal/rpc/auth"
 )
@@ -34,8 +34,8 @@ func buildRangeSet(keys []string, ranges []keyspace.Range) keyspace.RangeSet {
 // newLeaseRequest returns a request of bounded size whose ranges cover protected and writes.
 func newLeaseRequest(protected, writes keyspace.RangeSet) *sequencerpb.LeaseRequest {
 	return &sequencerpb.LeaseRequest{
-		Protected: topology.EncodeRangeSet(rangelease.SummarizeLeaseRanges(protected.Subtract(unleasedRanges))),
-		Writes:    topology.EncodeRangeSet(rangelease.SummarizeLeaseRanges(writes.Subtract(unleasedRanges))),
+		Protected: topology.EncodeRangeSet(lease.SummarizeLeaseRanges(protected.Subtract(unleasedRanges))),
+		Writes:    topology.EncodeRangeSet(lease.SummarizeLeaseRanges(writes.Subtract(unleasedRanges))),
 	}
 }
 

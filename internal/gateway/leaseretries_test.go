@@ -12,7 +12,7 @@ import (
 
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/base/lifetime"
-	"github.com/palisade-docs/quire/internal/ordering/rangelease"
+	"github.com/palisade-docs/quire/internal/ordering/lease"
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
 )
 
@@ -75,7 +75,7 @@ func TestRenewalRegistersALeaseAtANewLeader(t *testing.T) {
 
 // The second duration also exceeds the timeout of the puts beside it.
 func TestTransactionAboveTheLongestTermCommitsBesideAWriter(t *testing.T) {
-	for _, functionDuration := range []time.Duration{rangelease.MaxTerm + time.Second, 25 * time.Second} {
+	for _, functionDuration := range []time.Duration{lease.MaxTerm + time.Second, 25 * time.Second} {
 		runWithOptions(t, testcluster.Options{NodeCount: 3}, func(f *fixture) {
 			commitCounts, secondWriter := make([]atomic.Int64, 1), lifetime.NewGroup()
 			defer secondWriter.Stop()

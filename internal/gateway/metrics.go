@@ -11,12 +11,13 @@ import (
 )
 
 type metrics struct {
-	turnSeconds, snapshotSeconds, readSeconds      stage
-	resolveSeconds, chunkSeconds, queueSeconds     stage
-	bundleSeconds, certifySeconds, registerSeconds stage
-	batchRecords, commitSeconds                    prometheus.Observer
-	committedCount, abortedCount, undecidedCount   prometheus.Counter
-	lateCount                                      prometheus.Counter
+	turnSeconds, snapshotSeconds, readSeconds    stage
+	resolveSeconds, chunkSeconds, queueSeconds   stage
+	bundleSeconds, certifySeconds                stage
+	absenceSeconds, exactAbsenceSeconds          stage
+	batchRecords, commitSeconds                  prometheus.Observer
+	committedCount, abortedCount, undecidedCount prometheus.Counter
+	lateCount, heldCount                         prometheus.Counter
 }
 
 func newMetrics(registerer prometheus.Registerer) *metrics {
@@ -30,22 +31,26 @@ func newMetrics(registerer prometheus.Registerer) *metrics {
 		Name: "quire_gateway_commit_requests_total", Help: "Commit requests by result.",
 	}, []string{"result"})
 	return &metrics{
-		registerSeconds: newStage(stages, "register"),
-		turnSeconds:     newStage(stages, "turn"),
-		snapshotSeconds: newStage(stages, "snapshot"),
-		readSeconds:     newStage(stages, "read"),
-		resolveSeconds:  newStage(stages, "resolve"),
-		chunkSeconds:    newStage(stages, "chunks"),
-		queueSeconds:    newStage(stages, "queue"),
-		bundleSeconds:   newStage(stages, "bundle"),
-		certifySeconds:  newStage(stages, "certify"),
-		commitSeconds:   stages.WithLabelValues("commit"),
+		absenceSeconds:      newStage(stages, "absence"),
+		exactAbsenceSeconds: newStage(stages, "exact_absence"),
+		turnSeconds:         newStage(stages, "turn"),
+		snapshotSeconds:     newStage(stages, "snapshot"),
+		readSeconds:         newStage(stages, "read"),
+		resolveSeconds:      newStage(stages, "resolve"),
+		chunkSeconds:        newStage(stages, "chunks"),
+		queueSeconds:        newStage(stages, "queue"),
+		bundleSeconds:       newStage(stages, "bundle"),
+		certifySeconds:      newStage(stages, "certify"),
+		commitSeconds:       stages.WithLabelValues("commit"),
 		batchRecords: factory.NewHistogram(prometheus.HistogramOpts{
 			Name: "quire_gateway_batch_records", Help: "Records in each proposed batch.",
 			Buckets: prometheus.ExponentialBuckets(1, 2, 11),
 		}),
 		lateCount: factory.NewCounter(prometheus.CounterOpts{
-			Name: "quire_gateway_late_records_total", Help: "Records that were proposed after their batch, because their check had not ended.",
+			Name: "quire_gateway_late_records_total", Help: "Records that were proposed apart from their batch.",
+		}),
+		heldCount: factory.NewCounter(prometheus.CounterOpts{
+			Name: "quire_gateway_held_records_total", Help: "Records that waited at the leader for the holder of a folder.",
 		}),
 		committedCount: results.WithLabelValues("committed"),
 		abortedCount:   results.WithLabelValues("aborted"),

@@ -24,12 +24,12 @@ func (f *separatedFixture) countStorageSnapshots() (snapshotCount int) {
 	return snapshotCount
 }
 
-// runWithEachRoute runs test with a client that reads at homes, one with a prefix token, and one whose reads a gateway forwards.
+// runWithEachRoute runs test with a client that discovers the gateways, one with a prefix token, and one that knows a single gateway.
 func runWithEachRoute(t *testing.T, test func(f *separatedFixture, client *quire.Client)) {
 	const gatewayIndex = 3
 	for name, connectClient := range map[string]func(*separatedFixture) *quire.Client{
-		"home":      func(f *separatedFixture) *quire.Client { return f.cluster.Connect() },
-		"forwarded": func(f *separatedFixture) *quire.Client { return f.cluster.Connect(gatewayIndex) },
+		"discovery":   func(f *separatedFixture) *quire.Client { return f.cluster.Connect() },
+		"one gateway": func(f *separatedFixture) *quire.Client { return f.cluster.Connect(gatewayIndex) },
 		"prefix token": func(f *separatedFixture) *quire.Client {
 			token, err := f.client.CreateToken(f.Context(), quire.TokenOptions{Prefix: "a/"})
 			if err != nil {
@@ -48,7 +48,6 @@ func runWithEachRoute(t *testing.T, test func(f *separatedFixture, client *quire
 		t.Run(name, func(t *testing.T) {
 			runWithSeparateRoles(t, func(f *separatedFixture) {
 				routed := &separatedFixture{T: f.T, client: connectClient(f)}
-				// The first transaction makes the client locate the shards.
 				routed.requireOneAttempt(routed.transactInFolder("a/", 0, func(tx *quire.Tx) { tx.Put("a/old", []byte("1")) }))
 				time.Sleep(2 * time.Second)
 				test(f, routed.client)
@@ -77,7 +76,7 @@ func TestStorageNodesTakeNoSnapshotsForTransactions(t *testing.T) {
 	})
 }
 
-func TestHomeThatIsBehindReadsAgain(t *testing.T) {
+func TestReplicaThatIsBehindReadsAgain(t *testing.T) {
 	runWithEachRoute(t, func(f *separatedFixture, client *quire.Client) {
 		// The commit lies in a subfolder, so that the turn on "a/" does not wait for it.
 		acknowledged := f.commitWithoutReplicas(func(tx *quire.Tx) { tx.Put("a/child/new", nil) })

@@ -8,42 +8,37 @@ import (
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/tracing"
-	"github.com/palisade-docs/quire/internal/data/turn"
 	"github.com/palisade-docs/quire/internal/ordering/certifier"
 	"github.com/palisade-docs/quire/internal/ordering/sequencer"
-	"github.com/palisade-docs/quire/internal/ordering/sequencer/sequencerpb"
 )
 
-const (
-	// maxLateProposalCount bounds the shared proposals in flight that no batch has sent.
-	maxLateProposalCount = 16
-	// maxHeldProposalCount bounds the proposals that may wait at the leader for other commits.
-	maxHeldProposalCount = 256
-)
+// maxLateProposalCount bounds the proposals in flight that no batch has sent.
+const maxLateProposalCount = 16
 
 // storedItem is the records of a batchItem and its followers.
 type storedItem struct {
-	run certifier.Run
+	sequencer.Item
 	// byteCount includes the bundles. It exceeds maxBatchBytes for an item that must share no batch or proposal.
 	byteCount                int
 	deadline, appendDeadline time.Time
-	// ticket is the turn of the commit, or 0.
-	ticket turn.Ticket
-	// leaseID, unless it is 0, is the value of sequencerpb.Order.LeaseIds for the first record.
-	leaseID uint64
 	// trace may be nil.
 	trace *tracing.Trace
-	// err is set if the bundles were not stored.
-	err error
+	// batch stores the bundles, and has had them since addTime. It is nil for a record that cannot commit.
+	batch   *commitBatch
+	addTime time.Time
+	// The item is at index in proposal, unless err tells why it is in none.
+	proposal *proposal
+	index    int
+	err      error
+	// wasHeld reports that a folder lease has delayed the record.
+	wasHeld bool
 }
 
-func newStoredItem(item batchItem) storedItem {
-	stored := storedItem{
-		run: certifier.Run{Records: [][]byte{item.record}}, byteCount: len(item.record) + len(item.bundle), deadline: item.deadline, appendDeadline: item.appendDeadline,
-		trace: item.trace,
-	}
+func newStoredItem(item batchItem) *storedItem {
+	stored := &storedItem{byteCount: len(item.record) + len(item.bundle), deadline: item.deadline, appendDeadline: item.appendDeadline, trace: item.trace}
+	stored.Run.Records = [][]byte{item.record}
 	for _, follower := range item.followers {
-		stored.run.Records = append(stored.run.Records, follower.record)
+		stored.Run.Records = append(stored.Run.Records, follower.record)
 		stored.byteCount += len(follower.record) + len(follower.bundle)
 	}
 	if certifier.EncodedRecord(item.record).IsBulk() {
@@ -52,80 +47,31 @@ func newStoredItem(item batchItem) storedItem {
 	return stored
 }
 
-// entryResult is the decisions of consecutive records, and the version after their log entry.
-type entryResult struct {
-	outcomes []certifier.Outcome
-	version  keyspace.Version
-	err      error
-}
-
-func (r entryResult) getOutcome(index int) (certifier.Outcome, keyspace.Version, error) {
-	if r.err != nil {
-		return certifier.Outcome{}, 0, r.err
+// getOutcome returns the outcome of one record of decision, and the version after its log entry.
+func getOutcome(decision sequencer.Decision, index int) (certifier.Outcome, keyspace.Version, error) {
+	if decision.Err != nil {
+		return certifier.Outcome{}, 0, decision.Err
 	}
-	return r.outcomes[index], r.version, nil
+	return decision.Outcomes[index], decision.Version, nil
 }
 
 // proposal is the records that go to the leader in one call. They may belong to any batches.
 type proposal struct {
-	runs                   []certifier.Run
-	recordCount, byteCount int
-	order                  sequencerpb.Order
-	traces                 tracing.Group
+	items     []sequencer.Item
+	byteCount int
+	traces    tracing.Group
 	// deadline and appendDeadline are the earliest of the items, or zero.
 	deadline, appendDeadline time.Time
-	// closed is closed when the proposal accepts no more items, and done when result is set.
+	// closed is closed when the proposal accepts no more items, and done when decisions is set, or left nil for the lack of a slot.
 	closed, done chan struct{}
-	result       entryResult
-}
-
-func newProposal() *proposal {
-	return &proposal{closed: make(chan struct{}), done: make(chan struct{})}
-}
-
-func (p *proposal) appendItem(item storedItem) pendingItem {
-	pending := pendingItem{proposal: p, offset: p.recordCount, recordCount: len(item.run.Records)}
-	p.runs, p.recordCount, p.byteCount = append(p.runs, item.run), p.recordCount+pending.recordCount, p.byteCount+item.byteCount
-	p.deadline, p.appendDeadline = selectEarlierDeadline(p.deadline, item.deadline), selectEarlierDeadline(p.appendDeadline, item.appendDeadline)
-	p.traces.AddMember(item.trace)
-	if item.leaseID != 0 {
-		if p.order.LeaseIds == nil {
-			p.order.LeaseIds = map[uint32]uint64{}
-		}
-		p.order.LeaseIds[uint32(pending.offset)] = item.leaseID
-	}
-	if item.ticket != 0 {
-		p.order.Tickets = append(p.order.Tickets, uint64(item.ticket))
-	}
-	return pending
-}
-
-// pendingItem is the position of an item in its proposal, or the reason that it is in none.
-type pendingItem struct {
-	proposal            *proposal
-	offset, recordCount int
-	err                 error
-}
-
-func (p pendingItem) isFirst() bool { return p.err == nil && p.offset == 0 }
-
-func (p pendingItem) waitForResult() entryResult {
-	if p.err != nil {
-		return entryResult{err: p.err}
-	}
-	<-p.proposal.done
-	result := p.proposal.result
-	if result.err == nil {
-		result.outcomes = result.outcomes[p.offset:][:p.recordCount]
-	}
-	return result
+	decisions    []sequencer.Decision
 }
 
 // proposer collects the records whose bundles are stored and whose checks have passed. Whoever closes a proposal sends it.
 type proposer struct {
-	sequencer            *sequencer.Client
-	metrics              *metrics
-	lateSlots, heldSlots chan struct{}
+	sequencer *sequencer.Client
+	metrics   *metrics
+	lateSlots chan struct{}
 
 	mutex sync.Mutex
 	// open is nil or has an item. The caller that added the first one ensures that it is sent.
@@ -133,77 +79,73 @@ type proposer struct {
 }
 
 func newProposer(client *sequencer.Client, metrics *metrics) *proposer {
-	return &proposer{sequencer: client, metrics: metrics, lateSlots: make(chan struct{}, maxLateProposalCount), heldSlots: make(chan struct{}, maxHeldProposalCount)}
+	return &proposer{sequencer: client, metrics: metrics, lateSlots: make(chan struct{}, maxLateProposalCount)}
 }
 
 func (p *proposer) newSlotTimeoutError() error {
 	return p.sequencer.ExplainQueueTimeout(fmt.Sprintf("earlier commits have been waiting for blob holders or the leader for %v", storeTimeout))
 }
 
-// addItem adds item to the open proposal. It does not block.
-func (p *proposer) addItem(item storedItem) pendingItem {
+// addItem adds item, whose batch is stored, to the open proposal, or sets its error. It requires the mutex.
+func (p *proposer) addItem(item *storedItem) {
+	if item.batch != nil {
+		item.Run.Ref, item.err = item.batch.ref, item.batch.storeErr
+	}
+	if item.err == nil && !item.appendDeadline.IsZero() && time.Now().After(item.appendDeadline) {
+		item.err = sequencer.ErrAppendRefused
+	}
 	if item.err != nil {
-		return pendingItem{err: item.err}
+		return
 	}
-	if !item.appendDeadline.IsZero() && time.Now().After(item.appendDeadline) {
-		return pendingItem{err: sequencer.ErrAppendRefused}
-	}
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if full := p.open; full != nil && full.byteCount+item.byteCount > maxBatchBytes {
-		p.open = nil
-		close(full.closed)
-		go p.sendProposal(full)
+	if p.open != nil && p.open.byteCount+item.byteCount > maxBatchBytes {
+		go p.sendProposal(p.closeProposal())
 	}
 	if p.open == nil {
-		p.open = newProposal()
+		p.open = &proposal{closed: make(chan struct{}), done: make(chan struct{})}
 	}
-	return p.open.appendItem(item)
-}
-
-// trySendBehind proposes item alone, since the leader holds it until the commits of predecessors have arrived.
-func (p *proposer) trySendBehind(item storedItem, predecessors []uint64, timeoutUs uint32) (result entryResult, isSent bool) {
-	if item.err != nil {
-		return entryResult{}, false
-	}
-	select {
-	case p.heldSlots <- struct{}{}:
-		defer func() { <-p.heldSlots }()
-	default:
-		return entryResult{}, false
-	}
-	own := newProposal()
-	own.order.Predecessors, own.order.TimeoutUs = predecessors, timeoutUs
-	pending := own.appendItem(item)
-	p.sendProposal(own)
-	return pending.waitForResult(), true
-}
-
-// closeProposal closes and returns the open proposal, if there is one and expected is nil or that proposal.
-func (p *proposer) closeProposal(expected *proposal) *proposal {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
 	open := p.open
-	if open == nil || expected != nil && open != expected {
-		return nil
-	}
-	p.open = nil
-	close(open.closed)
-	return open
+	item.proposal, item.index = open, len(open.items)
+	open.items, open.byteCount = append(open.items, item.Item), open.byteCount+item.byteCount
+	open.deadline, open.appendDeadline = selectEarlierDeadline(open.deadline, item.deadline), selectEarlierDeadline(open.appendDeadline, item.appendDeadline)
+	open.traces.AddMember(item.trace)
 }
 
-// sendOpenProposal reports whether there was an open proposal, and the leader has decided it.
-func (p *proposer) sendOpenProposal() (isDecided bool) {
-	open := p.closeProposal(nil)
-	if open == nil {
+// closeProposal closes and returns the open proposal, or returns nil. It requires the mutex.
+func (p *proposer) closeProposal() (closed *proposal) {
+	if closed, p.open = p.open, nil; closed != nil {
+		close(closed.closed)
+	}
+	return closed
+}
+
+// sendItems proposes items with those that wait in the open proposal. It reports whether there were any, and the leader has answered.
+func (p *proposer) sendItems(items []*storedItem) (isAnswered bool) {
+	p.mutex.Lock()
+	for _, item := range items {
+		p.addItem(item)
+	}
+	closed := p.closeProposal()
+	if p.mutex.Unlock(); closed == nil {
 		return false
 	}
-	p.sendProposal(open)
-	return open.result.err == nil
+	p.sendProposal(closed)
+	return closed.decisions[0].Err == nil
 }
 
-// sendUnlessClosed sends own after delay and the wait for a slot, unless another caller closes it meanwhile.
-func (p *proposer) sendUnlessClosed(own *proposal, delay time.Duration) {
+// sendLateItem adds item to the open proposal. If it is the first, it sends that after delay and the wait for a slot, unless
+// another caller does so meanwhile.
+func (p *proposer) sendLateItem(item *storedItem, delay time.Duration) {
+	p.mutex.Lock()
+	p.addItem(item)
+	if p.mutex.Unlock(); item.err != nil || item.index > 0 {
+		return
+	}
+	own := item.proposal
+	tryClose := func() bool {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		return p.open == own && p.closeProposal() != nil
+	}
 	if delay > 0 {
 		select {
 		case <-own.closed:
@@ -214,13 +156,12 @@ func (p *proposer) sendUnlessClosed(own *proposal, delay time.Duration) {
 	select {
 	case <-own.closed:
 	case p.lateSlots <- struct{}{}:
-		if p.closeProposal(own) != nil {
+		if tryClose() {
 			p.sendProposal(own)
 		}
 		<-p.lateSlots
 	case <-time.After(storeTimeout):
-		if p.closeProposal(own) != nil {
-			own.result.err = p.newSlotTimeoutError()
+		if tryClose() {
 			close(own.done)
 		}
 	}
@@ -228,16 +169,38 @@ func (p *proposer) sendUnlessClosed(own *proposal, delay time.Duration) {
 
 func (p *proposer) sendProposal(closed *proposal) {
 	defer close(closed.done)
-	ctx := closed.traces.Attach(context.Background())
+	ctx, cancel := withOptionalDeadline(closed.traces.Attach(context.Background()), closed.deadline)
+	defer cancel()
 	defer startStage(ctx, p.metrics.certifySeconds).stop()
-	p.metrics.batchRecords.Observe(float64(closed.recordCount))
-	if !closed.deadline.IsZero() {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithDeadline(ctx, closed.deadline)
-		defer cancel()
+	p.metrics.batchRecords.Observe(float64(len(closed.items)))
+	closed.decisions = p.sequencer.Certify(ctx, closed.items, closed.appendDeadline)
+}
+
+// waitForDecision follows sendItems or sendLateItem.
+func (p *proposer) waitForDecision(item *storedItem) sequencer.Decision {
+	if item.err != nil {
+		return sequencer.Decision{Err: item.err}
 	}
-	result := &closed.result
-	result.outcomes, result.version, result.err = p.sequencer.Certify(ctx, certifier.EncodeRuns(closed.runs...), closed.appendDeadline, &closed.order)
+	if <-item.proposal.done; item.proposal.decisions == nil {
+		return sequencer.Decision{Err: p.newSlotTimeoutError()}
+	}
+	decision := item.proposal.decisions[item.index]
+	if !decision.IsHeld() {
+		return decision
+	}
+	item.wasHeld = true
+	p.metrics.heldCount.Inc()
+	ctx, cancel := withOptionalDeadline(item.trace.Attach(context.Background()), item.deadline)
+	defer cancel()
+	return p.sequencer.AwaitHeld(ctx, item.Item, item.appendDeadline, decision)
+}
+
+// withOptionalDeadline treats the zero time as no deadline.
+func withOptionalDeadline(ctx context.Context, deadline time.Time) (context.Context, context.CancelFunc) {
+	if deadline.IsZero() {
+		return ctx, func() {}
+	}
+	return context.WithDeadline(ctx, deadline)
 }
 
 // selectEarlierDeadline treats the zero time as no deadline.

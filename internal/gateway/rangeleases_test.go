@@ -11,7 +11,7 @@ import (
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/lifetime"
-	"github.com/palisade-docs/quire/internal/ordering/rangelease"
+	"github.com/palisade-docs/quire/internal/ordering/lease"
 	"github.com/palisade-docs/quire/internal/rpc/api"
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
@@ -139,7 +139,7 @@ func TestAbandonedPrefixLockDelaysOnlyItsWriters(t *testing.T) {
 		startTime := time.Now()
 		for _, key := range []string{"source0", "sourc/a", "source/a/b"} {
 			_, err := f.client.Put(f.Context(), key, nil)
-			if isDelayed := time.Since(startTime) > rangelease.MaxTerm/2; err != nil || isDelayed != (key == "source/a/b") {
+			if isDelayed := time.Since(startTime) > lease.MaxTerm/2; err != nil || isDelayed != (key == "source/a/b") {
 				f.Errorf("Put(%q) returned %v after %v of simulated time", key, err, time.Since(startTime))
 			}
 		}
@@ -183,7 +183,7 @@ func checkPutsBesideSlowTransactions(t *testing.T, hasRecursiveWrite bool, minCo
 				}
 				for startTime := time.Now(); time.Since(startTime) < 10*functionDuration; time.Sleep(200 * time.Millisecond) {
 					putTime := time.Now()
-					if _, err := f.client.Put(f.Context(), "source/inbox/a", nil); err != nil || time.Since(putTime) > rangelease.MaxTerm+time.Second {
+					if _, err := f.client.Put(f.Context(), "source/inbox/a", nil); err != nil || time.Since(putTime) > lease.MaxTerm+time.Second {
 						f.Fatalf("Put returned %v after %v of simulated time", err, time.Since(putTime))
 					}
 				}
@@ -260,7 +260,7 @@ func commitBesideDisjointLocks(t *testing.T, addWrites func(tx *quire.Tx)) {
 			}
 		})
 		time.Sleep(5 * time.Second)
-		ctx, cancel := context.WithTimeout(f.Context(), 2*rangelease.MaxTerm)
+		ctx, cancel := context.WithTimeout(f.Context(), 2*lease.MaxTerm)
 		defer cancel()
 		if _, err := f.client.Transact(ctx, func(tx *quire.Tx) error { addWrites(tx); return nil }); err != nil {
 			f.Errorf("the write beside disjoint locks failed: %v", err)

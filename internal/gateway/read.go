@@ -110,8 +110,7 @@ func (g *Gateway) readAtSnapshot(ctx context.Context, request *quirev1.ReadReque
 func (g *Gateway) readMetered(ctx context.Context, memory *memoryMeter, request *quirev1.ReadRequest, snapshot keyspace.Version, isLocal, shouldSeal bool) (*quirev1.ReadResponse, error) {
 	defer startStage(ctx, g.metrics.readSeconds).stop()
 	response := &quirev1.ReadResponse{Snapshot: snapshot, Lists: make([]*quirev1.ListResult, len(request.Lists))}
-	response.IsNodeSlow, response.PrimaryNodeId = g.isMarkedSlow(), g.config.View.GetState().PrimaryID
-	response.ReadWindowMs = g.config.View.GetState().Map.Settings.GetReadWindowMs()
+	g.addRoutingHints(response)
 	// Task i is listing i, and the last task is all the gets.
 	taskCount := len(request.Lists) + min(len(request.Gets), 1)
 	if taskCount == 0 {
@@ -134,6 +133,11 @@ func (g *Gateway) readMetered(ctx context.Context, memory *memoryMeter, request 
 		}
 		return err
 	})
+}
+
+func (g *Gateway) addRoutingHints(response *quirev1.ReadResponse) {
+	state := g.config.View.GetState()
+	response.IsNodeSlow, response.PrimaryNodeId, response.ReadWindowMs = g.isMarkedSlow(), state.PrimaryID, state.Map.Settings.GetReadWindowMs()
 }
 
 func validateRead(request *quirev1.ReadRequest) error {

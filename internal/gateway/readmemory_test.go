@@ -91,8 +91,8 @@ func TestForwardedReadsReserveMemoryAtTheirHome(t *testing.T) {
 		defer pool.Close()
 		request := newRepeatedListings("entries/", 1000)
 		request.TurnHoldMs = 100
-		readAtHome := transport.NewMethod[gatewaypb.ForwardedReadRequest, quirev1.ReadResponse]("gateway.ForwardRead", transport.LaneRead)
-		_, err := readAtHome.Call(f.Context(), pool.GetPeer(transport.Target{Address: f.cluster.GetAddress(storageIndex)}), &gatewaypb.ForwardedReadRequest{Read: request})
+		readAtHome := transport.NewMethod[gatewaypb.ReplicaReadRequest, quirev1.ReadResponse]("gateway.ReadAtReplica", transport.LaneRead)
+		_, err := readAtHome.Call(f.Context(), pool.GetPeer(transport.Target{Address: f.cluster.GetAddress(storageIndex)}), &gatewaypb.ReplicaReadRequest{Gets: request.Gets, Lists: request.Lists})
 		f.expectCode(err, errcode.TooLarge, "the limit for one request")
 	})
 }

@@ -5,8 +5,17 @@ import (
 	"context"
 	"slices"
 
+	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/base/object"
+	"github.com/palisade-docs/quire/internal/base/release"
 	"github.com/palisade-docs/quire/internal/base/tracing"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
+	"github.com/palisade-docs/quire/internal/ordering/certifier"
+	"github.com/palisade-docs/quire/internal/ordering/sequencer"
 )
+
+// maxMaskedKeyCount is the number of bits in sequencer.Item.AbsentKeyMask.
+const maxMaskedKeyCount = 64
 
 // submitCommit sets the outcome of attempt, and those of the members of its write group.
 func (g *Gateway) submitCommit(ctx context.Context, attempt *commitAttempt, item batchItem) (err error) {
@@ -18,55 +27,78 @@ func (g *Gateway) submitCommit(ctx context.Context, attempt *commitAttempt, item
 	}
 	followers := g.groups.collectFollowers(attempt, item)
 	item.addFollowers(&attempt.record, followers)
-	registrations, otherKeys := g.planRegistrations(g.config.View.GetState(), attempt)
-	defer g.endRegistrations(attempt, registrations)
-	stored, result := g.storeAndPropose(ctx, attempt, item, registrations, otherKeys)
-	for result.err == nil && attempt.needsRecordLease(&result.outcomes[0]) {
-		attempt.outcome, attempt.nextSnapshot = result.outcomes[0], result.version
-		if result.err = g.leaseRecord(ctx, attempt, &stored); result.err == nil {
-			result = g.batcher.proposeLate(stored)
-		}
-	}
+	decision := g.decideItem(ctx, attempt, g.batcher.addItem(item))
 	for index, follower := range followers {
-		follower.result, follower.entryIndex = result, 1+index
+		follower.decision, follower.entryIndex = decision, 1+index
 		follower.decided <- true
 	}
-	if result.err == nil {
-		attempt.outcome, attempt.nextSnapshot = result.outcomes[0], result.version
+	if decision.Err == nil {
+		attempt.outcome, attempt.nextSnapshot = decision.Outcomes[0], decision.Version
 	}
-	return result.err
+	return decision.Err
 }
 
-// storeAndPropose stores the bundles of item. Meanwhile it registers the commit at the homes of the folders that it
-// writes into, which check that its destinations are absent. A commit that must wait for more is late: it leaves its
-// batch, and its record joins a later proposal.
-func (g *Gateway) storeAndPropose(ctx context.Context, attempt *commitAttempt, item batchItem, registrations []registration, otherKeys []string) (storedItem, entryResult) {
-	stored, batch := g.batcher.storeItem(item, registrations)
-	stored.ticket, stored.leaseID = attempt.turnTicket, uint64(attempt.lease.ticket)
-	if len(otherKeys) == 0 && !slices.ContainsFunc(registrations, registration.isPending) {
-		return stored, g.batcher.proposeWithBatch(stored, batch)
-	}
-	batch.leaveBatch()
-	if err := cmp.Or(g.finishChecks(ctx, attempt, registrations, otherKeys), checkPrepareDeadline(ctx)); err != nil {
-		return stored, entryResult{err: err}
-	}
-	g.metrics.lateCount.Inc()
-	// A predecessor may be waiting for the lease.
-	if predecessors, timeoutUs := collectPredecessors(registrations); len(predecessors) > 0 && attempt.lease.ticket == 0 {
-		if result, isSent := g.batcher.proposer.trySendBehind(stored, predecessors, timeoutUs); isSent {
-			return stored, result
+// decideItem checks the destinations of attempt while its batch is stored, and proposes its record until nothing keeps it out of the log.
+func (g *Gateway) decideItem(ctx context.Context, attempt *commitAttempt, stored *storedItem) (decision sequencer.Decision) {
+	stored.FolderLeaseID, stored.RangeLeaseID = attempt.turnTicket, attempt.lease.ticket
+	for err := g.checkDestinations(ctx, attempt, &stored.Item); ; {
+		if err != nil {
+			// The request's memory covers the bundle until then.
+			<-stored.batch.stored
+			return sequencer.Decision{Err: err}
+		}
+		decision = g.batcher.proposeItem(stored)
+		if attempt.isContended = attempt.isContended || stored.wasHeld; decision.Err != nil {
+			return decision
+		}
+		status := decision.Outcomes[0].Status
+		attempt.hasEndedTurn = attempt.hasEndedTurn || status != certifier.StatusBlocked && status != certifier.StatusUnconfirmedAbsence
+		switch {
+		case status == certifier.StatusUnconfirmedAbsence:
+			stored.AbsentKeyMask = 0
+			err = g.checkDestinationsExactly(ctx, attempt)
+		case attempt.needsRecordLease(&decision.Outcomes[0]):
+			attempt.outcome, attempt.nextSnapshot = decision.Outcomes[0], decision.Version
+			err = g.leaseRecord(ctx, attempt, &stored.Item)
+		default:
+			return decision
 		}
 	}
-	return stored, g.batcher.proposeLate(stored)
 }
 
-// finishChecks returns nil once the homes let the commit proceed, and its unchecked keys are known to be absent.
-func (g *Gateway) finishChecks(ctx context.Context, attempt *commitAttempt, registrations []registration, otherKeys []string) error {
-	defer startStage(ctx, g.metrics.registerSeconds).stop()
-	return runTasks(ctx, len(registrations)+min(len(otherKeys), 1), true, func(ctx context.Context, index int) error {
-		if index == len(registrations) {
-			return checkAbsence(ctx, g.shards, attempt.record.Snapshot, otherKeys)
+// checkDestinations returns nil if the unchecked keys of attempt are absent at its snapshot, or if item makes the leader confirm that.
+// Their replicas answer at once, at the version that they have applied. See journal/absence-checks.md.
+func (g *Gateway) checkDestinations(ctx context.Context, attempt *commitAttempt, item *sequencer.Item) error {
+	record, keys := &attempt.record, attempt.planner.uncheckedKeys
+	if len(keys) == 0 {
+		return nil
+	}
+	keyMask := uint64(0)
+	for _, key := range keys {
+		index, isWritten := slices.BinarySearch(record.WriteKeys, key)
+		if !isWritten || index >= maxMaskedKeyCount {
+			return g.checkDestinationsExactly(ctx, attempt)
 		}
-		return g.finishRegistration(ctx, attempt, &registrations[index])
-	})
+		keyMask |= 1 << index
+	}
+	// An older leader would ignore the check.
+	if topology.GetClusterVersion(g.config.View.GetState().Map.ClusterMap) < release.ClusterVersion7 {
+		return g.checkDestinationsExactly(ctx, attempt)
+	}
+	timer, memory := startStage(ctx, g.metrics.absenceSeconds), memoryMeter{ctx: ctx}
+	entries, version, err := g.config.Shards.GetAtAppliedVersion(ctx, record.Snapshot, keys, memory.chargeAllocatedBytes)
+	if timer.stop(); errcode.Has(err, errcode.Unavailable) || errcode.Has(err, errcode.Overloaded) {
+		return err
+	} else if err != nil || slices.ContainsFunc(entries, object.Entry.Exists) {
+		return g.checkDestinationsExactly(ctx, attempt)
+	}
+	if version < g.shards.writes.FindOldestEquivalentVersion(record.Snapshot, keys...) {
+		item.AbsentKeyMask, item.AbsenceVersion = keyMask, version
+	}
+	return checkPrepareDeadline(ctx)
+}
+
+func (g *Gateway) checkDestinationsExactly(ctx context.Context, attempt *commitAttempt) error {
+	defer startStage(ctx, g.metrics.exactAbsenceSeconds).stop()
+	return cmp.Or(checkAbsence(ctx, g.shards, attempt.record.Snapshot, sortDistinct(attempt.planner.uncheckedKeys)), checkPrepareDeadline(ctx))
 }

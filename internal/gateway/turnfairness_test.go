@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"net/http"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -12,7 +11,6 @@ import (
 
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/base/errcode"
-	"github.com/palisade-docs/quire/internal/data/turn"
 	"github.com/palisade-docs/quire/internal/node"
 	"github.com/palisade-docs/quire/internal/rpc/api"
 	"github.com/palisade-docs/quire/internal/rpc/transport"
@@ -101,7 +99,7 @@ func TestTurnWaitersLeaveReadHandlersToAnotherTenant(t *testing.T) {
 	})
 }
 
-func TestForwardedTurnWaitersFitTheMemoryOfTheHome(t *testing.T) {
+func TestTurnWaitersOfAllGatewaysFitTheMemoryOfTheLeader(t *testing.T) {
 	const nodeCount, memoryBytes, callCount, maxWaiterCount = 3, 128 << 20, 1500, 1024
 	options := testcluster.Options{NodeCount: nodeCount, ConfigureNode: func(_ int, config *node.Config) { config.MemoryBytes = memoryBytes }}
 	runWithOptions(t, options, func(f *fixture) {
@@ -151,8 +149,8 @@ func TestWritersBeyondTheMemoryOfTheLeaderNeitherQueueNorPassATurn(t *testing.T)
 				}
 			})
 		}
-		// A writer in the queue is refused only after turn.MaxPollWait, and the turn outlasts that.
-		if time.Sleep(turn.MaxPollWait - time.Millisecond); commitCount.Load() != 0 || refusalCount.Load() == 0 {
+		// A writer in the queue is refused only after api.MaxTurnWait, and the turn outlasts that.
+		if time.Sleep(api.MaxTurnWait - time.Millisecond); commitCount.Load() != 0 || refusalCount.Load() == 0 {
 			f.Errorf("during the turn, %d calls committed and %d were refused, expected only refusals", commitCount.Load(), refusalCount.Load())
 		}
 		if calls.Wait(); commitCount.Load() != callCount {
@@ -198,43 +196,4 @@ func TestTurnCallsOfOnePrincipalLeaveRoomForAnother(t *testing.T) {
 			})
 		})
 	}
-}
-
-func TestForwardedReadsOfOnePrincipalLeaveTurnSlotsForAnother(t *testing.T) {
-	options := testcluster.Options{NodeCount: 3, Init: quire.InitOptions{FaultTolerance: new(0)}, ConfigureNode: func(index int, config *node.Config) {
-		config.MemoryBytes, config.Role = 8<<30, []string{"storage", "gateway", "voter"}[index]
-		config.IsBusy = func() bool { return true }
-	}}
-	runWithOptions(t, options, func(f *fixture) {
-		f.cluster.WaitUntilHealthy(time.Minute)
-		header := http.Header{"Authorization": {"Bearer " + f.createTenantSecret("beta/")}}
-		pool := transport.NewPool(transport.PoolConfig{Dial: f.cluster.GetClientConfig().Dial, Path: transport.ClientPath, Header: header})
-		defer pool.Close()
-		neighbor := pool.GetPeer(transport.Target{Address: f.cluster.GetAddress(gatewayIndex)})
-		readInTurn := func(peer *transport.Peer, folder string) (*quirev1.ReadResponse, error) {
-			return api.Read.Call(f.Context(), peer, &quirev1.ReadRequest{Lists: []*quirev1.List{{Prefix: folder}}, TurnHoldMs: 2000})
-		}
-		// The replica grants no turn while it retries its first poll of the feed.
-		for hasTurn := false; !hasTurn; time.Sleep(time.Second) {
-			response, err := readInTurn(neighbor, "beta/first/")
-			if err != nil {
-				f.Fatal(err)
-			}
-			hasTurn = response.TurnTicket != 0
-		}
-		var calls sync.WaitGroup
-		defer calls.Wait()
-		// Each top-level folder is a flow of its own. The queue has 64 slots for each processor.
-		for flowIndex := range 16 {
-			for index := range 5 * runtime.GOMAXPROCS(0) {
-				calls.Go(func() { _, _ = readInTurn(f.peers[gatewayIndex], fmt.Sprintf("%d/%d/", flowIndex, index)) })
-			}
-			time.Sleep(time.Millisecond)
-		}
-		startTime := time.Now()
-		response, err := readInTurn(neighbor, "beta/second/")
-		if elapsed := time.Since(startTime); !response.GetIsForwarded() || response.GetTurnTicket() == 0 || elapsed > 50*time.Millisecond {
-			f.Errorf("the read returned %v and error %v after %v of simulated time, expected a forwarded turn without a wait", response, err, elapsed)
-		}
-	})
 }

@@ -4,57 +4,28 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"slices"
-	"sync"
+	"math/rand/v2"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
-	"github.com/palisade-docs/quire/internal/base/tracing"
-	"github.com/palisade-docs/quire/internal/cluster/topology"
-	"github.com/palisade-docs/quire/internal/data/turn"
-	"github.com/palisade-docs/quire/internal/gateway/gatewaypb"
-	"github.com/palisade-docs/quire/internal/rpc/admission"
+	"github.com/palisade-docs/quire/internal/ordering/lease"
+	"github.com/palisade-docs/quire/internal/ordering/sequencer"
+	"github.com/palisade-docs/quire/internal/ordering/sequencer/sequencerpb"
 	"github.com/palisade-docs/quire/internal/rpc/api"
 	"github.com/palisade-docs/quire/internal/rpc/auth"
-	"github.com/palisade-docs/quire/internal/rpc/transport"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
 const (
 	// turnPollInterval is the shortest wait of one read for a turn. It is below the client's hedge delay.
 	turnPollInterval = 100 * time.Millisecond
-	// forwardTimeout after its wait, a read whose home is silent goes on without a turn.
-	forwardTimeout = 2 * turnPollInterval
 	// A first read that queues beyond maxFirstReadPosition returns at once, so that its caller waits on
 	// another connection than that of ordinary reads.
 	maxFirstReadPosition = 4
 )
-
-// A node forwards these to the home of their folder, which serves them whether or not it agrees.
-var (
-	readAtHomeMethod = transport.NewMethod[gatewaypb.ForwardedReadRequest, quirev1.ReadResponse]("gateway.ForwardRead", transport.LaneRead).AsLongPoll()
-	takeTurnMethod   = transport.NewMethod[gatewaypb.TakeTurnAtHomeRequest, quirev1.TakeTurnResponse]("gateway.TakeTurn", transport.LaneRead).AsLongPoll()
-)
-
-// findHome returns the replica that holds the turns of folder, or this node if none is reachable.
-func (g *Gateway) findHome(state *topology.State, folder string) topology.NodeID {
-	folderShard, _ := state.Map.FindShard(folder)
-	isUsable := func(id topology.NodeID) bool { return !state.IsDown(id) && g.config.Peers.IsPreferred(id) }
-	if slices.Contains(folderShard.Replicas, state.PrimaryID) && isUsable(state.PrimaryID) {
-		return state.PrimaryID
-	}
-	index := turn.FindBalancedHome(folder, state.HomePenalties, len(folderShard.Replicas), func(index int) (string, topology.NodeID) {
-		if id := folderShard.Replicas[index]; isUsable(id) {
-			return state.Map.FindNode(id).Address, id
-		}
-		return "", 0
-	})
-	if index < 0 {
-		return g.config.NodeID
-	}
-	return folderShard.Replicas[index]
-}
 
 // canTakeTurn reports whether a read asks for a turn and may have one.
 func canTakeTurn(ctx context.Context, request *quirev1.ReadRequest) bool {
@@ -66,190 +37,95 @@ func canTakeTurn(ctx context.Context, request *quirev1.ReadRequest) bool {
 	return principal.Rights.Has(auth.RightWrite) && keyspace.GetFolder(prefix) == prefix
 }
 
-func getPollWait(request *quirev1.ReadRequest) time.Duration {
-	return min(max(time.Duration(request.TurnWaitMs)*time.Millisecond, turnPollInterval), turn.MaxPollWait)
+// scopeTurnID returns random bits for 0, and otherwise bits that no other principal gets or can compute. A ticket, which
+// derives from them, renews and ends its lease without a further check.
+func (g *Gateway) scopeTurnID(ctx context.Context, name string, turnID uint32) uint64 {
+	if turnID == 0 {
+		return rand.Uint64()
+	}
+	// No seal has the version 0, and no name of a principal has NUL.
+	return computeSeal(g.sealer.getKeys()[0], 0, name, []byte(getPrincipalName(ctx)), []byte{0, byte(turnID), byte(turnID >> 8), byte(turnID >> 16), byte(turnID >> 24)})
 }
 
-// readInTurn serves a read in a turn on the folder of its first listing.
-func (g *Gateway) readInTurn(ctx context.Context, request *quirev1.ReadRequest) (*quirev1.ReadResponse, error) {
-	// On an isolated node no turn would end, since its replica applies no commits.
+func newFolderRequest(ctx context.Context, id lease.ID, folder string, holdMs uint32) *sequencerpb.FolderRequest {
+	return &sequencerpb.FolderRequest{Id: uint64(id), Folder: folder, Owner: xxhash.Sum64String(getPrincipalName(ctx)), TermMs: holdMs}
+}
+
+// readInTurn serves a read under the lease of the folder of its first listing.
+func (g *Gateway) readInTurn(ctx context.Context, request *quirev1.ReadRequest) (response *quirev1.ReadResponse, err error) {
 	if err := g.config.Sequencer.CheckIsolation(); err != nil {
 		return nil, err
 	}
-	state := g.config.View.GetState()
-	home := g.findHome(state, request.Lists[0].Prefix)
-	if home == g.config.NodeID {
-		// A commit gateway also gets the commit, and then reads the sources from its replica.
-		return g.readAtHome(ctx, request, !state.Map.FindNode(home).GetIsCommitGateway())
+	folder, isFirstCall := request.Lists[0].Prefix, request.TurnTicket == 0
+	id := lease.ID(request.TurnTicket)
+	if isFirstCall {
+		id = lease.NewFolderID(g.scopeTurnID(ctx, folder, request.TurnId))
 	}
-	if request.MinSnapshot != 0 && !state.Map.FindNode(g.config.NodeID).GetIsCommitGateway() && g.config.Shards.IsLocalCurrent(request.Lists[0].Prefix) {
-		// The client has chosen this replica under home penalties, which only gateways know, or by old locations.
-		response, err := g.readAtHome(ctx, request, true)
-		if err == nil {
-			response.IsForwarded = true
+	turn := newFolderRequest(ctx, id, folder, request.TurnHoldMs)
+	turn.IsRetry, turn.TimeoutMs = request.TurnRetry, request.TimeoutMs
+	round := g.config.Sequencer.BeginFolderLease(turn)
+	defer func() {
+		// A caller with a turn id or a ticket ends the turn itself, since a copy of its request may share it.
+		if isFirstCall && request.TurnId == 0 && cmp.Or(err, ctx.Err()) != nil {
+			g.config.Sequencer.ReleaseFolderLease(id, false)
 		}
-		return response, err
+	}()
+	reader := g.newTurnReader(ctx, request)
+	if isFirstCall {
+		reader.readEarly(ctx)
 	}
-	response, err := g.readBesideSnapshot(ctx, home, request)
-	if errcode.Has(err, errcode.Overloaded) {
-		return nil, err
-	} else if err != nil {
-		return g.readWithoutTurn(ctx, request)
-	}
-	response.IsForwarded = true
-	return response, nil
-}
-
-// readBesideSnapshot lets home answer at its applied version while this node takes the fresh snapshot.
-func (g *Gateway) readBesideSnapshot(ctx context.Context, home topology.NodeID, request *quirev1.ReadRequest) (*quirev1.ReadResponse, error) {
-	clusterMap := g.config.View.GetState().Map
-	if request.MinSnapshot != 0 || clusterMap.FindNode(home).GetIsCommitGateway() || !clusterMap.FindNode(g.config.NodeID).GetIsCommitGateway() {
-		return g.forwardRead(ctx, home, request)
-	}
-	round := g.config.Sequencer.BeginReadVersion()
-	request = request.CloneVT()
-	request.MinSnapshot = keyspace.InitialVersion
-	response, err := g.forwardRead(ctx, home, request)
-	if err != nil || !response.MayBeStale {
-		return response, err
-	}
-	if snapshot, err := round.WaitForVersion(ctx); err == nil {
-		answer := api.Freshness{Snapshot: snapshot, EquivalentVersion: g.shards.writes.FindEquivalentVersion(snapshot, api.ListReadFolders(request)...)}
-		if answer.ConfirmResponse(response) {
-			return response, nil
-		}
-	}
-	request.MinSnapshot, request.TurnTicket = 0, response.TurnTicket
-	return g.forwardRead(ctx, home, request)
-}
-
-func (g *Gateway) forwardRead(ctx context.Context, home topology.NodeID, request *quirev1.ReadRequest) (*quirev1.ReadResponse, error) {
-	peer, timeout := g.config.Peers.GetPeer(home), getPollWait(request)+forwardTimeout
-	callContext, cancel := peer.WithSuspicionTimeout(ctx, timeout, timeout+maxTurnDelay)
-	defer cancel()
-	return readAtHomeMethod.Call(callContext, peer, &gatewaypb.ForwardedReadRequest{Read: request, Principal: getPrincipalName(ctx)})
-}
-
-func (g *Gateway) handleForwardedRead(ctx context.Context, request *gatewaypb.ForwardedReadRequest) (*quirev1.ReadResponse, error) {
-	if len(request.Read.GetLists()) == 0 {
-		return nil, errcode.New(errcode.InvalidArgument, "read.lists of a forwarded read is empty")
-	}
-	if err := reserveReadMemory(ctx, request.Read); err != nil {
-		return nil, err
-	}
-	return g.readAtHome(auth.WithPrincipal(ctx, auth.Principal{Name: request.Principal}), request.Read, true)
-}
-
-// readAtHome takes the turn on this node.
-func (g *Gateway) readAtHome(ctx context.Context, request *quirev1.ReadRequest, shouldSeal bool) (response *quirev1.ReadResponse, err error) {
-	list, turns := request.Lists[0], g.config.Turns
-	var deadline time.Time
-	if request.TimeoutMs != 0 {
-		deadline = time.Now().Add(time.Duration(request.TimeoutMs) * time.Millisecond)
-	}
-	if isCurrent, err := g.waitForTurnReplica(ctx, list.Prefix); err != nil {
-		return nil, err
-	} else if !isCurrent {
-		return g.readWithoutTurn(ctx, request)
-	}
-	ticket, position := turn.Ticket(request.TurnTicket), 1
-	if ticket == 0 {
-		slot, err := g.admitTurn(ctx, request, deadline)
-		if err != nil {
-			return nil, err
-		}
-		releaseSlot := sync.OnceFunc(func() { g.turnSlots.Release(slot) })
-		defer func() {
-			if response.GetTurnTicket() == 0 || response.TurnPending {
-				releaseSlot()
-			}
-		}()
-		turnRequest := turn.Request{
-			Name: list.Prefix, ID: request.TurnId, Hold: time.Duration(request.TurnHoldMs) * time.Millisecond,
-			IsRetry: request.TurnRetry, OnEnd: releaseSlot, Deadline: deadline,
-		}
-		if ticket, position, err = turns.RequestTurn(turnRequest); err != nil && request.TimeoutMs != 0 {
-			return &quirev1.ReadResponse{TurnRefusal: errcode.From(err).Message}, nil
-		} else if err != nil {
-			return nil, err
-		}
-	}
-	if position > maxFirstReadPosition {
-		return &quirev1.ReadResponse{TurnTicket: uint64(ticket), TurnPending: true}, nil
-	}
-	state, snapshot, err := g.waitForTurn(ctx, list.Prefix, ticket, request.MinSnapshot, getPollWait(request))
+	grant, err := g.waitForFolder(ctx, round, turn, min(max(time.Duration(request.TurnWaitMs)*time.Millisecond, turnPollInterval), api.MaxTurnWait), isFirstCall)
 	switch {
 	case err != nil:
-	case state == turn.StateWaiting:
-		response = &quirev1.ReadResponse{TurnPending: true}
-	case state == turn.StateRefused:
-		return &quirev1.ReadResponse{TurnRefusal: fmt.Sprintf("the turn on %q came too late for the caller's deadline", list.Prefix)}, nil
-	case state == turn.StateEnded:
-		return g.readWithoutTurn(ctx, request)
-	default:
-		response, err = g.readAtSnapshot(ctx, request, snapshot, true, shouldSeal && list.Packed)
-		if errcode.Has(err, errcode.SnapshotTooOld) {
-			// A replica on an old disk may learn the read floor before it knows that it lags.
-			turns.EndTurn(ticket, 0, false)
-			return g.readWithoutTurn(ctx, request)
-		}
-	}
-	if err = cmp.Or(err, ctx.Err()); err != nil {
-		// A caller cancels the slower of two hedged calls. One that knows its ticket ends the turn itself if it gives up.
-		if request.TurnTicket == 0 {
-			turns.CancelRequest(ticket)
-		} else if ctx.Err() == nil {
-			turns.EndTurn(ticket, 0, false)
-		}
 		return nil, err
-	}
-	response.TurnTicket, response.MayBeStale = uint64(ticket), request.MinSnapshot != 0 && !response.TurnPending
-	return response, nil
-}
-
-// admitTurn takes a turn slot only on a busy node, since a slot also covers the time that the client spends elsewhere.
-// It gives none to a transaction that would miss deadline, unless that is the zero time.
-func (g *Gateway) admitTurn(ctx context.Context, request *quirev1.ReadRequest, deadline time.Time) (admission.Ticket, error) {
-	if !g.config.IsBusy() {
-		return admission.Ticket{}, nil
-	}
-	defer tracing.StartSpan(ctx, "gateway.turn_slot").End()
-	if !deadline.IsZero() {
-		// The queue predicts the mean duration, which half of the transactions exceed.
-		deadline = deadline.Add(-time.Until(deadline) / 2)
-	}
-	return g.turnSlots.WaitWithDeadline(ctx, admission.NewFlow(getPrincipalName(ctx), api.GetFirstKey(request)), 1, deadline)
-}
-
-// waitForTurn returns the snapshot of a granted turn, which is at least minSnapshot, or fresh for 0.
-func (g *Gateway) waitForTurn(ctx context.Context, name string, ticket turn.Ticket, minSnapshot keyspace.Version, timeout time.Duration) (turn.State, keyspace.Version, error) {
-	if ticket == 0 {
-		return turn.StateEnded, 0, nil
-	}
-	minSnapshot, err := g.ChooseSnapshot(ctx, minSnapshot)
-	if err != nil {
-		return turn.StateEnded, 0, err
-	}
-	state, snapshot := g.waitForTicket(ctx, name, ticket, minSnapshot, timeout)
-	return state, snapshot, nil
-}
-
-// waitForTicket is turn.Table.WaitForTurn with statistics.
-func (g *Gateway) waitForTicket(ctx context.Context, name string, ticket turn.Ticket, minSnapshot keyspace.Version, timeout time.Duration) (turn.State, keyspace.Version) {
-	timer := startStage(ctx, g.metrics.turnSeconds)
-	defer timer.stop()
-	state, snapshot := g.config.Turns.WaitForTurn(ctx, ticket, minSnapshot, timeout)
-	g.Statistics.RecordTurnWait(name, time.Since(timer.startedAt), state != turn.StateWaiting)
-	return state, max(snapshot, minSnapshot)
-}
-
-// endTurn tells the node that issued ticket. A turn whose end is lost expires.
-func (g *Gateway) endTurn(ticket turn.Ticket, version keyspace.Version, isReader bool) {
-	for _, node := range g.config.View.GetState().Map.Nodes {
-		if ticket.IsFromNode(node.Id) {
-			_ = endCommitMethod.Send(g.config.Peers.GetPeer(node.Id), &gatewaypb.EndCommitRequest{Ticket: uint64(ticket), Version: version, IsReader: isReader})
+	case grant.State == lease.FolderWaiting:
+		return &quirev1.ReadResponse{TurnTicket: turn.Id, TurnPending: true}, nil
+	case grant.State == lease.FolderTooLate:
+		return &quirev1.ReadResponse{TurnRefusal: fmt.Sprintf("the transactions that wait for a turn on %q would exceed the caller's deadline", folder)}, nil
+	case grant.State == lease.FolderQueueFull:
+		refusal := errcode.New(errcode.Overloaded, "no turn on %q: its queue is full, with %d waiting transactions", folder, grant.Position-1)
+		if request.TimeoutMs != 0 {
+			return &quirev1.ReadResponse{TurnRefusal: refusal.Message}, nil
 		}
+		return nil, refusal
 	}
+	if response, err = reader.readAtSnapshot(ctx, grant.Snapshot); err == nil && grant.State == lease.FolderGranted {
+		response.TurnTicket = turn.Id
+	}
+	return response, err
+}
+
+// waitForFolder returns the grant of round, after a wait of up to timeout in the folder's queue.
+func (g *Gateway) waitForFolder(ctx context.Context, round sequencer.ReadRound, turn *sequencerpb.FolderRequest, timeout time.Duration, skipsLongQueue bool) (sequencer.FolderGrant, error) {
+	timer := startStage(ctx, g.metrics.snapshotSeconds)
+	grant, err := round.WaitForGrant(ctx)
+	if timer.stop(); err != nil || grant.State == lease.FolderWaiting && skipsLongQueue && grant.Position > maxFirstReadPosition {
+		return grant, err
+	}
+	timer = startStage(ctx, g.metrics.turnSeconds)
+	defer timer.stop()
+	grant, err = g.config.Sequencer.AwaitFolderLease(ctx, turn, grant, timeout)
+	g.Statistics.RecordTurnWait(turn.Folder, time.Since(timer.startedAt), grant.State != lease.FolderWaiting)
+	return grant, err
+}
+
+// endFolderLease ends the lease of attempt, unless its record has.
+func (g *Gateway) endFolderLease(attempt *commitAttempt) {
+	if attempt.turnTicket != 0 && !attempt.hasEndedTurn {
+		g.config.Sequencer.ReleaseFolderLease(attempt.turnTicket, false)
+	}
+}
+
+// EndTurn ends a turn whose transaction will not commit.
+func (g *Gateway) EndTurn(ctx context.Context, request *quirev1.EndTurnRequest) (*quirev1.EndTurnResponse, error) {
+	id := lease.ID(request.Ticket)
+	if id == 0 {
+		id = lease.NewFolderID(g.scopeTurnID(ctx, request.Name, request.TurnId))
+	}
+	if g.config.Sequencer.ReleaseFolderLease(id, !request.IsAbandoned); id.HasRanges() {
+		g.config.Sequencer.ReleaseLease(request.Ticket)
+	}
+	return &quirev1.EndTurnResponse{}, nil
 }
 
 // describeContention names the turn that would have avoided a conflict: the folder if the

@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -29,8 +28,6 @@ type separatedFixture struct {
 	*testing.T
 	cluster *testcluster.Cluster
 	client  *quire.Client
-	// isBusy replaces the measured load of every node.
-	isBusy *atomic.Bool
 }
 
 func runWithSeparateRoles(t *testing.T, test func(f *separatedFixture)) {
@@ -40,15 +37,14 @@ func runWithSeparateRoles(t *testing.T, test func(f *separatedFixture)) {
 func runWithSeparateRolesAndOptions(t *testing.T, options quire.InitOptions, test func(f *separatedFixture)) {
 	options.FaultTolerance = new(1)
 	synctest.Test(t, func(t *testing.T) {
-		isBusy := new(atomic.Bool)
 		cluster := testcluster.Start(t, testcluster.Options{
 			NodeCount: len(separateMachines.roles), Init: options,
 			ConfigureNode: func(index int, config *node.Config) {
-				config.Role, config.IsBusy = separateMachines.roles[index], isBusy.Load
+				config.Role = separateMachines.roles[index]
 			},
 		})
 		cluster.Network.SetDelay(roundTrip/2, 0)
-		test(&separatedFixture{T: t, cluster: cluster, client: cluster.Connect(), isBusy: isBusy})
+		test(&separatedFixture{T: t, cluster: cluster, client: cluster.Connect()})
 	})
 }
 
@@ -188,9 +184,26 @@ func TestTransactionsThatOnlyReadAFolderRunConcurrently(t *testing.T) {
 	})
 }
 
-func TestSilentHomeGatewayDoesNotStopWriters(t *testing.T) {
+func TestSlowTransactionsOfDistinctFoldersRunConcurrently(t *testing.T) {
 	runWithSeparateRoles(t, func(f *separatedFixture) {
-		// The leader still hears the silent gateway, so it stays the home of its folders.
+		const clientCount, thinkTime = 900, 300 * time.Millisecond
+		f.openConnections()
+		var clients sync.WaitGroup
+		startTime := time.Now()
+		for index := range clientCount {
+			folder := fmt.Sprintf("slow/%d/", index)
+			clients.Go(func() {
+				f.requireOneAttempt(f.transactInFolder(folder, thinkTime, func(tx *quire.Tx) { tx.Put(folder+"manifest", nil) }))
+			})
+		}
+		if clients.Wait(); time.Since(startTime) > 2*thinkTime {
+			f.Errorf("%d transactions of %v took %v of simulated time, expected them to run concurrently", clientCount, thinkTime, time.Since(startTime))
+		}
+	})
+}
+
+func TestSilentGatewayDoesNotStopWriters(t *testing.T) {
+	runWithSeparateRoles(t, func(f *separatedFixture) {
 		const writerIndex, silentIndex = 3, 4
 		f.cluster.Partition([]int{writerIndex}, []int{silentIndex})
 		client := f.cluster.Connect(writerIndex)

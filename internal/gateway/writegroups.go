@@ -7,6 +7,7 @@ import (
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/ordering/certifier"
+	"github.com/palisade-docs/quire/internal/ordering/sequencer"
 	"github.com/palisade-docs/quire/internal/rpc/api"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
@@ -36,7 +37,7 @@ type groupMember struct {
 	item    batchItem
 	// decided receives one value: true once the fields below are set, or false if the member is in no log entry.
 	decided    chan bool
-	result     entryResult
+	decision   sequencer.Decision
 	entryIndex int
 }
 
@@ -152,7 +153,7 @@ func (w *writeGroups) collectFollowers(attempt *commitAttempt, item batchItem) [
 func (g *Gateway) submitFollower(attempt *commitAttempt, item batchItem) (certifier.Outcome, keyspace.Version, error) {
 	member := &groupMember{attempt: attempt, item: item, decided: make(chan bool, 1)}
 	if g.groups.addMember(attempt.group, member) != nil && <-member.decided {
-		return member.result.getOutcome(member.entryIndex)
+		return getOutcome(member.decision, member.entryIndex)
 	}
 	return g.resolveAttempt(attempt)
 }

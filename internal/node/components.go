@@ -11,7 +11,6 @@ import (
 	"github.com/palisade-docs/quire/internal/cluster/controller"
 	"github.com/palisade-docs/quire/internal/cluster/environment"
 	"github.com/palisade-docs/quire/internal/cluster/heartbeat"
-	"github.com/palisade-docs/quire/internal/cluster/homebalance"
 	"github.com/palisade-docs/quire/internal/cluster/membership"
 	"github.com/palisade-docs/quire/internal/cluster/statistics"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
@@ -173,9 +172,7 @@ func (n *Node) startComponents(env environment.Environment, fence *membership.Fe
 		return err
 	}
 	reportRewind := n.newRewindReporter(env.View)
-	homeMeter := new(homebalance.Meter)
 	heartbeats := heartbeat.StartSender(env, func(report *topologypb.NodeReport) {
-		report.HomeLatencies = homeMeter.TakeLatencies()
 		holder.FillReport(report)
 		replica.FillReport(report)
 		indexes.FillReport(report)
@@ -207,14 +204,10 @@ func (n *Node) startComponents(env environment.Environment, fence *membership.Fe
 	n.witnesses.SetClient(controllerClient)
 	n.deferClose(fence.Close)
 	n.member.ServeJoins(controllerClient.AdmitNode)
-	isBusy := n.config.IsBusy
-	if isBusy == nil {
-		isBusy = heartbeats.IsBusy
-	}
 	getSecrets := n.newSecretSource(env.View.GetState().Map.ClusterId)
 	tokens := tokenregistry.Start(routingEnv.View, env.Clock, leader, revocations, getSecrets, n.config.Logger)
 	n.deferClose(tokens.Close)
-	commitGateway := gateway.New(gateway.Config{IsBusy: isBusy, HomeMeter: homeMeter, Environment: routingEnv, Sequencer: leader, Shards: shards, Turns: replica.Turns, Blobs: blobs, Garbage: garbage, TokenScopes: tokens.GetScopes(), GetSecrets: getSecrets})
+	commitGateway := gateway.New(gateway.Config{Environment: routingEnv, Sequencer: leader, Shards: shards, Blobs: blobs, Garbage: garbage, TokenScopes: tokens.GetScopes(), GetSecrets: getSecrets})
 	aggregator := statistics.Start(env, &commitGateway.Statistics)
 	n.deferClose(aggregator.Close)
 	n.aggregator.Store(aggregator)

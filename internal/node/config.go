@@ -57,8 +57,6 @@ type Config struct {
 	Support release.Support
 	// InitialClusterVersion is membership.Config.InitialClusterVersion.
 	InitialClusterVersion release.ClusterVersion
-	// IsBusy replaces heartbeat.Sender.IsBusy, if set.
-	IsBusy func() bool
 	// PlanNextMap replaces placement.PlanNextMap, if set.
 	PlanNextMap func(placement.Input) *topologypb.ClusterMap
 }

@@ -62,14 +62,8 @@ type Options struct {
 	IsDecision bool
 	// IsCostly ends the call once maxCostlyLossCount connections have failed under its request.
 	IsCostly bool
-	// IsForHome repeats the request at an overloaded gateway, and does not hedge one that is answering
-	// other calls, because any other gateway would forward the request there.
-	IsForHome bool
-	// HedgesEarly marks a call with a Kind that is cheap to repeat elsewhere. For KindTurn, any replica of Folder must be able to serve it.
+	// HedgesEarly marks a call with a Kind that is cheap to repeat elsewhere.
 	HedgesEarly bool
-	Folder      string
-	// BacklogFlow, unless it is empty, orders the call behind the earlier ones of that flow that its gateway has refused for saturation.
-	BacklogFlow string
 	// HasUnknownEffect is set by Call if a failed attempt may have taken effect.
 	HasUnknownEffect bool
 	// IsCongested is set by Call if it timed out at nodes that are reachable and report no lasting outage.
@@ -106,9 +100,6 @@ type call[Request, Response any] struct {
 	request *Request
 	hedges  sync.WaitGroup
 	meter   transport.TransferMeter
-	// backlogFlow is that of options, and backlogDeadline the call's rank in the backlog.
-	backlogFlow     string
-	backlogDeadline time.Time
 
 	mutex   sync.Mutex
 	options Options
@@ -155,10 +146,6 @@ func Call[Request, Response any](ctx context.Context, router *Router, options *O
 	c.records = c.inlineRecords[:0]
 	now := time.Now()
 	c.deadline, c.hedgeTime = now.Add(router.timeout+options.ServerWait), now
-	c.backlogFlow, c.backlogDeadline = options.BacklogFlow, c.deadline
-	if deadline, isSet := ctx.Deadline(); isSet && deadline.Before(c.deadline) {
-		c.backlogDeadline = deadline
-	}
 	if options.Progress != nil {
 		c.seenProgress = options.Progress.Load()
 	}
@@ -203,7 +190,7 @@ func (c *call[Request, Response]) runAttempts(target *Gateway) {
 		var err error
 		if target != nil {
 			var response *Response
-			response, err = c.sendInOrder(target)
+			response, err = c.send(c.ctx, target.peer, c.request)
 			if err == nil && hasPaid {
 				c.router.Budget.RefundAttempt()
 			}
@@ -216,7 +203,7 @@ func (c *call[Request, Response]) runAttempts(target *Gateway) {
 			backoff = max(backoff, minRetryBackoff)
 		}
 		var failover *Gateway
-		failover, hasPaid = c.waitForRetry(backoff, target, err)
+		failover, hasPaid = c.waitForRetry(backoff, err)
 		if c.ctx.Err() != nil || c.router.IsClosed() {
 			return
 		}
@@ -229,62 +216,40 @@ func (c *call[Request, Response]) runAttempts(target *Gateway) {
 			<-c.ctx.Done()
 			return
 		}
-		switch {
-		case failover != nil && c.findRecord(failover) < 0:
+		if failover != nil && c.findRecord(failover) < 0 {
 			target = failover
 			c.beginAttempt(target)
-		case isOverloaded && c.options.IsForHome && !c.records[c.findRecord(target)].isInFlight:
-			c.beginAttempt(target)
-		default:
+		} else {
 			target = c.beginNextAttempt()
 		}
 		c.mutex.Unlock()
 	}
 }
 
-// sendInOrder returns errBehindBacklog if an earlier call has taken the attempt.
-func (c *call[Request, Response]) sendInOrder(target *Gateway) (*Response, error) {
-	key := backlogKey{target, c.backlogFlow}
-	if key.flow != "" && c.router.backlog.passAttempt(key, c.backlogDeadline) {
-		return nil, errBehindBacklog
-	}
-	response, err := c.send(c.ctx, target.peer, c.request)
-	if key.flow != "" && err == nil {
-		c.router.backlog.recordSuccess(key)
-	}
-	return response, err
-}
-
-// waitForRetry returns when the call has ended, or may follow the attempt at previous that has failed with err. hasPaid reports
+// waitForRetry returns when the call has ended, or may follow an attempt that has failed with err. hasPaid reports
 // that the budget has paid for that. While the budget is empty, the next attempt must go to failover.
-func (c *call[Request, Response]) waitForRetry(backoff time.Duration, previous *Gateway, err error) (failover *Gateway, hasPaid bool) {
+func (c *call[Request, Response]) waitForRetry(backoff time.Duration, err error) (failover *Gateway, hasPaid bool) {
 	defer tracing.StartSpan(c.ctx, "client.retry").End()
-	var released <-chan struct{}
-	if key := (backlogKey{previous, c.backlogFlow}); key.flow != "" && isSaturationError(err) {
-		waiter := c.router.backlog.addWaiter(key, c.backlogDeadline, !errors.Is(err, errBehindBacklog))
-		defer c.router.backlog.removeWaiter(key, waiter)
-		released = waiter.released
-	}
 	isOverloaded := errcode.Has(err, errcode.Overloaded)
 	for ; ; backoff = min(max(4*backoff, minRetryBackoff), maxRetryBackoff) {
 		// A node that cannot be reached has done no work, so only the repetition of a reply adds load.
-		if waitForRelease(c.ctx, released, lifetime.AddJitter(backoff)) || c.ctx.Err() != nil || c.router.IsClosed() || !isOverloaded && !isReply(err) {
+		if backoff > 0 && !lifetime.Sleep(c.ctx, lifetime.AddJitter(backoff)) || c.ctx.Err() != nil || c.router.IsClosed() || !isOverloaded && !isReply(err) {
 			return nil, false
 		}
 		if c.router.Budget.TakeAttempt() {
 			return nil, true
 		}
-		if failover, isGivingUp := c.pickFailover(previous, isOverloaded); failover != nil || isGivingUp {
+		if failover, isGivingUp := c.pickFailover(isOverloaded); failover != nil || isGivingUp {
 			return failover, false
 		}
 	}
 }
 
-// pickFailover returns an untried commit gateway without a recent overload, if the fault may be that of refuser alone.
-func (c *call[Request, Response]) pickFailover(refuser *Gateway, isOverloaded bool) (failover *Gateway, isGivingUp bool) {
+// pickFailover returns an untried commit gateway without a recent overload, if the fault may be that of one gateway alone.
+func (c *call[Request, Response]) pickFailover(isOverloaded bool) (failover *Gateway, isGivingUp bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if isOverloaded && (!c.options.IsForHome || !refuser.IsUsable()) || !isOverloaded && len(c.records) == 1 {
+	if isOverloaded || len(c.records) == 1 {
 		failover = c.router.pickBest(func(candidate *Gateway) bool {
 			return candidate.getRank() == rankCommitGateway && !candidate.hasRecentOverload() && c.findRecord(candidate) < 0
 		})

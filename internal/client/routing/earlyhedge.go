@@ -10,7 +10,7 @@ import (
 
 // A small call is hedged within milliseconds if its node alone has stalled: the call is late, its node then answers no ping
 // for two round trips, and another node has answered meanwhile. A slow leader, a busy folder and a pause of the client
-// itself thus cause no hedge, which could pass the holder of a turn. See journal/one-hedger.md.
+// itself thus cause no hedge. See journal/one-hedger.md.
 
 // Waits for folders raise the tail of the latency, so a call is also late after pingFactor times the median.
 const pingFactor = 2
@@ -56,18 +56,9 @@ func (c *call[Request, Response]) startEarlyHedgeIfDue(now time.Time) {
 	}
 }
 
-// pickEarlyTarget returns the home of the call's folder in the absence of first, or else the faster of two commit gateways. It may return nil.
+// pickEarlyTarget returns the faster of two commit gateways other than first. It may return nil.
 func (c *call[Request, Response]) pickEarlyTarget(first *Gateway) (target *Gateway) {
 	list, kind := c.router.list.Load(), c.options.Kind
-	if kind == KindTurn {
-		addresses := slices.DeleteFunc(slices.Clone(c.router.FindReplicas(c.options.Folder)), func(address string) bool {
-			return address == first.address || !list.byAddress[address].IsOtherMember()
-		})
-		if index := c.router.findHomeIndex(c.options.Folder, addresses); index >= 0 {
-			return list.byAddress[addresses[index]]
-		}
-		return nil
-	}
 	candidates, now := list.preferred, time.Now()
 	for index, offset, foundCount := 0, rand.IntN(len(candidates)+1), 0; index < len(candidates) && foundCount < 2; index++ {
 		candidate := candidates[(offset+index)%len(candidates)]

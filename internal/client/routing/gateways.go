@@ -91,9 +91,6 @@ func (g *Gateway) GetPeer() *transport.Peer { return g.peer }
 // IsUsable reports whether g is not nil, healthy and not avoided.
 func (g *Gateway) IsUsable() bool { return g != nil && g.getRank() < rankAvoided }
 
-// IsOtherMember reports whether g is a usable node that is no commit gateway, and so shares no read rounds.
-func (g *Gateway) IsOtherMember() bool { return g != nil && g.getRank() == rankOther }
-
 func (g *Gateway) isCommitGateway() bool { return g.discoveredRank.Load() < rankOther }
 
 // isReported reports whether the leader counts g as down or slow.
@@ -127,15 +124,13 @@ type gatewayList struct {
 	preferred []*Gateway
 	byAddress map[string]*Gateway
 	byNodeID  map[uint64]*Gateway
-	// nodeIDs is by address.
-	nodeIDs map[string]uint64
 	// hasRemoteReads is set if at most half of the members are commit gateways, which then hold few shards or none.
 	hasRemoteReads bool
 }
 
 // setEndpoints replaces the discovered gateways. It must not run concurrently with itself.
 func (r *Router) setEndpoints(endpoints []*quirev1.Endpoint) {
-	existing, list := r.list.Load().byAddress, &gatewayList{byAddress: map[string]*Gateway{}, byNodeID: map[uint64]*Gateway{}, nodeIDs: map[string]uint64{}}
+	existing, list := r.list.Load().byAddress, &gatewayList{byAddress: map[string]*Gateway{}, byNodeID: map[uint64]*Gateway{}}
 	addGateway := func(address string, rank gatewayRank) {
 		if list.byAddress[address] != nil {
 			return
@@ -159,7 +154,7 @@ func (r *Router) setEndpoints(endpoints []*quirev1.Endpoint) {
 		default:
 			addGateway(endpoint.Address, rankOther)
 		}
-		list.byNodeID[endpoint.NodeId], list.nodeIDs[endpoint.Address] = list.byAddress[endpoint.Address], endpoint.NodeId
+		list.byNodeID[endpoint.NodeId] = list.byAddress[endpoint.Address]
 	}
 	list.hasRemoteReads = len(endpoints) > 0 && 2*len(list.preferred) <= len(endpoints)
 	advertisedCount, seedRank := len(list.all), rankOther

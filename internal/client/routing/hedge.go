@@ -1,10 +1,7 @@
 package routing
 
 import (
-	"slices"
 	"time"
-
-	"github.com/palisade-docs/quire/internal/base/lifetime"
 )
 
 func (c *call[Request, Response]) getCheckInterval(now time.Time) time.Duration {
@@ -21,25 +18,8 @@ func (c *call[Request, Response]) getCheckInterval(now time.Time) time.Duration 
 func (c *call[Request, Response]) checkProgress() {
 	if target := c.beginHedge(); target != nil {
 		defer c.hedges.Done()
-		if !c.options.IsForHome || c.waitForElection(target) {
-			c.runAttempts(target)
-		}
+		c.runAttempts(target)
 	}
-}
-
-// waitForElection delays the hedge of a read in a turn while target has no leader either. The hedge would take a second
-// turn at the same home, which nobody ends. It returns false if the call has ended.
-func (c *call[Request, Response]) waitForElection(target *Gateway) bool {
-	c.mutex.Lock()
-	mayShareHome := slices.ContainsFunc(c.records, func(record attemptRecord) bool {
-		return record.isInFlight && record.gateway != target && record.gateway.IsUsable()
-	})
-	c.mutex.Unlock()
-	if startTime := time.Now(); mayShareHome && probeGateway(c.ctx, target) {
-		// The home learns of the new leader about as soon.
-		lifetime.Sleep(c.ctx, min(time.Since(startTime), 2*earlyCheckInterval))
-	}
-	return c.ctx.Err() == nil
 }
 
 // beginHedge enforces the deadline, and returns the gateway of a new hedge or nil.
@@ -120,12 +100,9 @@ func (c *call[Request, Response]) isHedgeDue(now time.Time) bool {
 	case isSmall && !c.busyTime.Equal(now) && !newest.gateway.IsUsable() && c.hasUsableAlternative():
 		return true
 	case now.Sub(c.busyTime) < checkInterval-earlyCheckInterval:
-		return !c.options.IsForHome && elapsed >= c.options.ServerWait+busyHedgeFactor*c.options.HedgeDelay && c.router.Budget.TakeAttempt()
+		return elapsed >= c.options.ServerWait+busyHedgeFactor*c.options.HedgeDelay && c.router.Budget.TakeAttempt()
 	case !newest.gateway.peer.IsHealthy():
 		return elapsed >= c.options.HedgeDelay/4
-	case c.options.IsForHome && newest.gateway.IsOtherMember() && elapsed < busyHedgeFactor*c.options.HedgeDelay:
-		// It answers pings, and would refuse if it were isolated. A gateway would forward the hedge to it.
-		return false
 	default:
 		return elapsed >= c.options.ServerWait+c.options.HedgeDelay && c.router.Budget.TakeAttempt()
 	}

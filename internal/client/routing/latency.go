@@ -12,7 +12,6 @@ type CallKind int
 // The duration of a KindUnmeasured call depends on its size, or on a wait that it requests.
 const (
 	KindUnmeasured CallKind = iota
-	KindSnapshot
 	KindRead
 	KindCommit
 	// KindTurn is the first read in a turn.

@@ -9,8 +9,6 @@ import (
 	"github.com/palisade-docs/quire/internal/base/codec"
 	"github.com/palisade-docs/quire/internal/base/lifetime"
 	"github.com/palisade-docs/quire/internal/base/stripe"
-	"github.com/palisade-docs/quire/internal/cluster/homebalance"
-	"github.com/palisade-docs/quire/internal/data/turn"
 	"github.com/palisade-docs/quire/internal/rpc/api"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
@@ -52,8 +50,8 @@ func unpackLocations(packed *quirev1.PackedLocations, knownSegments map[uint64][
 	return locations, err
 }
 
-// RequestLocations makes the router fetch the locations of the shards, at most once in minDiscoveryInterval.
-func (r *Router) RequestLocations() { r.locationRequests.Send() }
+// requestLocations makes the router fetch the locations of the shards, at most once in minDiscoveryInterval.
+func (r *Router) requestLocations() { r.locationRequests.Send() }
 
 func (r *Router) runLocation(ctx context.Context) {
 	var knownSegments map[uint64][]byte
@@ -70,46 +68,15 @@ func (r *Router) runLocation(ctx context.Context) {
 	}
 }
 
-// FindReplicas returns the addresses of the replicas of key's shard, or none while they are not known.
+// findReplicas returns the addresses of the replicas of key's shard, or none while they are not known.
 // Only a client that calls it fetches locations.
-func (r *Router) FindReplicas(key string) []string {
+func (r *Router) findReplicas(key string) []string {
 	locations := r.locations.Load()
 	if locations == nil || time.Since(locations.fetchTime) > maxDiscoveryInterval {
-		r.RequestLocations()
+		r.requestLocations()
 	}
 	if locations == nil {
 		return nil
 	}
 	return locations.addresses[locations.stripes[locations.stripes.FindIndex(key)].ShardID]
-}
-
-// SetHomePenalties records the penalties that a gateway has reported.
-func (r *Router) SetHomePenalties(penalties homebalance.Penalties) { r.homePenalties.Store(penalties) }
-
-// PickHome returns the replica that holds the turns of folder, or else a commit gateway, which forwards.
-func (r *Router) PickHome(folder string) *Gateway {
-	addresses := r.FindReplicas(folder)
-	if primary := r.getPrimary(); primary != nil && slices.Contains(addresses, primary.address) {
-		return primary
-	}
-	list := r.list.Load()
-	if index := r.findHomeIndex(folder, addresses); index >= 0 {
-		home := list.byAddress[addresses[index]]
-		if home == nil || home.IsUsable() && home.isReported() {
-			// The endpoints and the locations disagree.
-			r.requestRefresh()
-			r.RequestLocations()
-		} else if home.IsUsable() {
-			return home
-		}
-	}
-	// One gateway for each folder keeps its transactions in their order of arrival.
-	return r.findOwner(folder)
-}
-
-// findHomeIndex returns the index of folder's home among the addresses of its replicas, or -1.
-func (r *Router) findHomeIndex(folder string, addresses []string) int {
-	nodeIDs := r.list.Load().nodeIDs
-	penalties, _ := r.homePenalties.Load().(homebalance.Penalties)
-	return turn.FindBalancedHome(folder, penalties, len(addresses), func(index int) (string, uint64) { return addresses[index], nodeIDs[addresses[index]] })
 }

@@ -4,8 +4,6 @@ import (
 	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
-
-	"github.com/palisade-docs/quire/internal/data/turn"
 )
 
 const (
@@ -45,16 +43,16 @@ func (r *Router) PickReadGateway(folder string) *Gateway {
 	return r.PickCommitGateway(nil, KindRead)
 }
 
-// findReadOwner returns the owner of folder's home, or else findOwner. Only a client with many reads fetches
+// findReadOwner returns the owner of one of folder's replicas, or else findOwner. Only a client with many reads fetches
 // the locations for this.
 func (r *Router) findReadOwner(folder string) *Gateway {
 	locations := r.locations.Load()
 	if locations == nil && r.reads.totalCount.Load()%readWindowLength == 0 {
-		r.RequestLocations()
+		r.requestLocations()
 	}
 	if locations != nil {
-		addresses := r.FindReplicas(folder)
-		if index := r.findHomeIndex(folder, addresses); index >= 0 {
+		addresses := r.findReplicas(folder)
+		if index := selectAddress(folder, len(addresses), func(index int) string { return addresses[index] }); index >= 0 {
 			if owner := r.list.Load().byNodeID[locations.readOwnerIDs[addresses[index]]]; owner != nil && owner.getRank() == rankCommitGateway {
 				return owner
 			}
@@ -72,8 +70,25 @@ func (r *Router) findOwner(folder string) *Gateway {
 		}
 		return preferred[index].address
 	}
-	if index := turn.FindHome(folder, len(preferred), getUsableAddress); index >= 0 {
+	if index := selectAddress(folder, len(preferred), getUsableAddress); index >= 0 {
 		return preferred[index]
 	}
 	return nil
+}
+
+// selectAddress returns the index of the address that rendezvous hashing assigns to folder, or -1 if getAddress returns ""
+// for all. So the loss of an address moves only its own folders. All clients compute the same result.
+func selectAddress(folder string, addressCount int, getAddress func(index int) string) int {
+	folderHash, bestIndex, bestScore := xxhash.Sum64String(folder), -1, uint64(0)
+	for index := range addressCount {
+		address := getAddress(index)
+		// This is the finalizer of SplitMix64.
+		score := xxhash.Sum64String(address) ^ folderHash
+		score = (score ^ score>>30) * 0xbf58476d1ce4e5b9
+		score = (score ^ score>>27) * 0x94d049bb133111eb
+		if score ^= score >> 31; address != "" && score >= bestScore {
+			bestIndex, bestScore = index, score
+		}
+	}
+	return bestIndex
 }

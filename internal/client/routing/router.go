@@ -41,7 +41,6 @@ type Router struct {
 	refreshRequests  chan struct{}
 	locations        atomic.Pointer[shardLocations]
 	locationRequests lifetime.Signal
-	backlog          backlog
 	trials           trialLimiter
 	reads            readCounter
 	policies         [callKindCount]hedge.Policy
@@ -57,8 +56,6 @@ type Router struct {
 	fallback atomic.Pointer[Gateway]
 	// primaryID is the latest value of routingHints.GetPrimaryNodeId.
 	primaryID atomic.Uint64
-	// homePenalties holds a homebalance.Penalties.
-	homePenalties atomic.Value
 	// lineage holds the string of GetLineage.
 	lineage atomic.Value
 }
@@ -128,20 +125,6 @@ func (r *Router) PickCommitGateway(current *Gateway, kind CallKind) *Gateway {
 	}
 	sliceNumber, gatewayCount := uint64(time.Since(r.readSliceOrigin)/readSliceDuration), uint64(len(preferred))
 	return r.bypassSlowGateway(preferred[sliceNumber%gatewayCount], kind, sliceNumber/gatewayCount)
-}
-
-// PickSnapshotGateway is PickTransactionGateway, unless a random other commit gateway is clearly faster. It is never nil.
-// Comparing only two keeps all clients from choosing the same one.
-func (r *Router) PickSnapshotGateway() *Gateway {
-	first, preferred := r.pickFirst(r.PickTransactionGateway(nil, KindSnapshot)), r.list.Load().preferred
-	if len(preferred) == 0 || first == r.getPrimary() {
-		return first
-	}
-	second, now := preferred[rand.IntN(len(preferred))], time.Now()
-	if second.IsUsable() && 5*second.latencies[KindSnapshot].GetEstimate(now) < 4*first.latencies[KindSnapshot].GetEstimate(now) {
-		return second
-	}
-	return first
 }
 
 // PickGroupGateway returns the same gateway for all commits of the write group with groupID.

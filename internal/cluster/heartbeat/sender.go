@@ -46,7 +46,6 @@ type Sender struct {
 	mapFetchSlot, mapSaveSlot, routingFetchSlot chan struct{}
 	// incarnation is NodeReport.Incarnation.
 	incarnation       atomic.Uint64
-	isBusy            atomic.Bool
 	isStopping        atomic.Bool
 	losesLargePackets atomic.Bool
 	// These belong to the goroutine of sendRound. stalledAt is zero unless the disk is stalled.
@@ -126,7 +125,6 @@ func (s *Sender) sendRound() (memberCount int) {
 		s.stalledAt = time.Time{}
 	}
 	report.Signals = s.meter.takeSignals(s.env.Disk.TakeSyncTotals(), time.Duration(report.CpuSeconds*float64(time.Second)), time.Now())
-	s.isBusy.Store(showsSaturation(report.Signals))
 	if time.Since(s.shardsReportedAt) < shardReportInterval {
 		report.Shards = nil
 	} else {
@@ -281,17 +279,3 @@ func (s *Sender) fetchMap(ctx context.Context, method mapMethod, source *transpo
 	s.maps.refreshMap()
 	view.SetMap(indexed)
 }
-
-const (
-	// minBusyUtilization is low, because the kernel's network stack may take half of a saturated machine.
-	minBusyUtilization = 0.45
-	// A process whose host withholds processor time saturates at any utilization. Its goroutines then wait for each other.
-	minBusySchedulerDelayMs = 1
-)
-
-func showsSaturation(signals *topologypb.NodeSignals) bool {
-	return signals.CpuUtilization >= minBusyUtilization || signals.SchedulerDelayMs >= minBusySchedulerDelayMs
-}
-
-// IsBusy reports whether the process's processors may have been saturated in about the last second.
-func (s *Sender) IsBusy() bool { return s.isBusy.Load() }

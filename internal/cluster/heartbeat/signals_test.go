@@ -156,20 +156,6 @@ func TestFewSlowSyncsOfANearlyIdleDiskAreNotReported(t *testing.T) {
 	}
 }
 
-func TestProcessWithALongRunQueueIsBusyAtALowUtilization(t *testing.T) {
-	for schedulerDelay, isExpectedBusy := range map[time.Duration]bool{20 * time.Microsecond: false, 5 * time.Millisecond: true} {
-		meter, startTime := newSignalMeter(), time.Unix(0, 0)
-		var signals *topologypb.NodeSignals
-		for elapsed := time.Duration(0); elapsed < time.Second; elapsed += timerProbeInterval {
-			meter.recordTimerProbe(0, schedulerDelay, startTime.Add(elapsed))
-			signals = meter.takeSignals(disk.SyncTotals{}, elapsed/10, startTime.Add(elapsed))
-		}
-		if showsSaturation(signals) != isExpectedBusy {
-			t.Errorf("showsSaturation(%v) is %t, expected %t", signals, !isExpectedBusy, isExpectedBusy)
-		}
-	}
-}
-
 func TestPausesOfTheProcessAreNoSyncLatency(t *testing.T) {
 	const pause = 300 * time.Millisecond
 	for syncLatency, maxMs := range map[time.Duration]float32{time.Millisecond: 1, time.Second: 1030} {

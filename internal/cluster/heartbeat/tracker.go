@@ -14,7 +14,6 @@ import (
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/cluster/environment"
 	"github.com/palisade-docs/quire/internal/cluster/heartbeat/heartbeatpb"
-	"github.com/palisade-docs/quire/internal/cluster/homebalance"
 	"github.com/palisade-docs/quire/internal/cluster/outlier"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
@@ -125,7 +124,6 @@ type Tracker struct {
 	beats     map[topology.NodeID]lastBeat
 	primary   primaryPolicy
 	reference referenceLoad
-	homes     homebalance.Policy
 	// probeFailures has each member's consecutive failures in ProbeMembers.
 	probeFailures map[topology.NodeID]failureSpan
 	// The liveness of the members, as of countedAt.
@@ -172,7 +170,6 @@ func (t *Tracker) receiveBeat(_ context.Context, request *heartbeatpb.BeatReques
 	if response.IsLeader {
 		t.countLiveness()
 		response.DownNodes, response.FullNodes, response.PrimaryId = t.downNodes, t.fullNodes, t.choosePrimary()
-		t.balanceHomes(report)
 		response.CatchingUpNodes = t.catchingUpNodes
 		response.ReferenceLoad = t.reference.exchangeLoad(report.NodeId, request.ProtectedLoad, time.Now())
 		response.SmallestVoter, response.SmallestStorageNode = encodeMemoryLimit(t.memoryLimits.Voter), encodeMemoryLimit(t.memoryLimits.StorageNode)

@@ -9,7 +9,6 @@ import (
 	"sync/atomic"
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
-	"github.com/palisade-docs/quire/internal/cluster/homebalance"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/storage/disk"
 )
@@ -32,8 +31,6 @@ type State struct {
 	// PrimaryID is the commit gateway that should get all transactions, and is the home of all folders that it
 	// holds. It is 0 while they should be spread. It is a hint for routing too.
 	PrimaryID NodeID
-	// HomePenalties are a hint for routing too.
-	HomePenalties homebalance.Penalties
 	// FullNodes has the members whose disks are short of space, as the leader last heard.
 	FullNodes map[NodeID]disk.SpaceLevel
 	// MemoryLimits are those that the leader last heard.
@@ -161,16 +158,6 @@ func (v *View) SetLeader(leaderID, primaryID NodeID) {
 		state.LeaderID, state.PrimaryID = leaderID, primaryID
 		return isDifferent
 	})
-}
-
-// SetHomePenalties publishes penalties.
-func (v *View) SetHomePenalties(penalties homebalance.Penalties) {
-	if !slices.Equal(penalties, v.GetState().HomePenalties) {
-		v.update(func(state *State) bool {
-			state.HomePenalties = penalties
-			return true
-		})
-	}
 }
 
 // SetFullNodes publishes levels, which the caller must not modify afterward.

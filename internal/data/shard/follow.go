@@ -27,8 +27,6 @@ const (
 	// for the first block of a page, and by maxApplyCommitCount for all.
 	minApplyCommitCount = 96
 	maxApplyCommitCount = 512
-	// minConcurrentObserveCount commits repay a goroutine in observeCommits.
-	minConcurrentObserveCount = 32
 	// typicalMutationCount sizes the buffer of decoded mutations.
 	typicalMutationCount = 13
 	// maxPendingJournalBytes bounds the commits that are applied and not yet written to the journal.
@@ -46,7 +44,6 @@ type truncationError struct{ error }
 
 // followFeed applies commits until ctx ends or a local write fails.
 func (r *Replica) followFeed(ctx context.Context) error {
-	defer r.turnObserver.Wait()
 	var stalledDuration time.Duration
 	replayer := &peerReplayer{reconciler: reconciler{Replica: r, needsJournalStarts: true}, failureCounts: map[topology.NodeID]int{}}
 	for retryDelay := minRetryDelay; ctx.Err() == nil; {
@@ -277,7 +274,6 @@ func (r *Replica) applyBlock(ctx context.Context, block changejournal.Block) err
 	if len(block.Commits) == 0 {
 		return nil
 	}
-	r.observeCommits(block.Commits)
 	byteCount := 0
 	for _, commit := range block.Commits {
 		byteCount += changejournal.GetCommitBytes(commit)
@@ -291,13 +287,4 @@ func (r *Replica) applyBlock(ctx context.Context, block changejournal.Block) err
 	r.metrics.appliedCommits.Add(float64(len(block.Commits)))
 	r.metrics.applySeconds.Observe(time.Since(startTime).Seconds())
 	return nil
-}
-
-// observeCommits passes commits to the turn table in order. For a large block, that overlaps the load of the next one.
-func (r *Replica) observeCommits(commits []object.Commit) {
-	if r.turnObserver.Wait(); len(commits) < minConcurrentObserveCount {
-		r.Turns.ObserveCommits(commits)
-		return
-	}
-	r.turnObserver.Go(func() { r.Turns.ObserveCommits(commits) })
 }

@@ -20,7 +20,6 @@ import (
 	"github.com/palisade-docs/quire/internal/data/shard/store"
 	"github.com/palisade-docs/quire/internal/data/shard/store/pagestore"
 	"github.com/palisade-docs/quire/internal/data/shard/versionmap"
-	"github.com/palisade-docs/quire/internal/data/turn"
 	"github.com/palisade-docs/quire/internal/ordering/feed"
 	"github.com/palisade-docs/quire/internal/rpc/admission"
 	"github.com/palisade-docs/quire/internal/storage/disk"
@@ -82,8 +81,6 @@ type rangeState struct {
 
 // Replica holds the shards of one node.
 type Replica struct {
-	// Turns holds the queues of the folders whose home is this replica.
-	Turns    *turn.Table
 	openTime time.Time
 
 	env       environment.Environment
@@ -146,8 +143,6 @@ type Replica struct {
 	fullDiskPutBytes atomic.Int64
 	// journalSyncs has the goroutines of waitForJournalSync.
 	journalSyncs sync.WaitGroup
-	// turnObserver has the goroutine of observeCommits. It belongs to followFeed.
-	turnObserver sync.WaitGroup
 	// stallCount rises whenever detectStalls fails the long polls.
 	stallCount atomic.Uint64
 	// isDamaged is set from the detection of corruption in the store until its repair or reset. damage is
@@ -214,7 +209,7 @@ func newReplica(env environment.Environment, directory string, options Options) 
 	r.backfills.Store(&backfillState{})
 	r.loadDifferenceRecord()
 	r.retained.replica, r.sweeper.replica = r, r
-	r.Turns, r.progress.promptSignal, r.progress.prompts = turn.NewTable(env.NodeID, r), lifetime.NewSignal(), map[*prompt]struct{}{}
+	r.progress.promptSignal, r.progress.prompts = lifetime.NewSignal(), map[*prompt]struct{}{}
 	return r
 }
 

@@ -172,11 +172,26 @@ func callReplicas[T any](ctx context.Context, r *Router, candidates []topology.N
 	return first.value, first.refusal
 }
 
+// CallReplicas returns the first answer of the replicas of key, as a read of the Router would get it. It makes no second round.
+func CallReplicas[T any](ctx context.Context, r *Router, key string, call func(context.Context, *transport.Peer) (T, error)) (T, error) {
+	shard, _ := r.env.View.GetState().Map.FindShard(key)
+	return callReplicas(ctx, r, r.orderReplicas(shard), call)
+}
+
+// WaitForLocalVersion returns the version through which the local replica of key is complete, once that is at least minVersion.
+// It fails as a read of that replica would.
+func (r *Router) WaitForLocalVersion(ctx context.Context, key string, minVersion keyspace.Version) (keyspace.Version, error) {
+	if !r.IsLocalCurrent(key) {
+		return 0, errcode.New(errcode.Unavailable, "node %d has no current replica of key %q", r.env.NodeID, key)
+	}
+	err := r.local.admitRead(ctx, minVersion)
+	return r.local.progress.getApplied(), err
+}
+
 // callShard is callReplicas for the shard of key, with retries under the latest map.
 func callShard[T any](ctx context.Context, r *Router, key string, call func(context.Context, *transport.Peer) (T, error)) (answer T, err error) {
 	err = retryUnavailable(ctx, func(bool) (err error) {
-		shard, _ := r.env.View.GetState().Map.FindShard(key)
-		answer, err = callReplicas(ctx, r, r.orderReplicas(shard), call)
+		answer, err = CallReplicas(ctx, r, key, call)
 		return err
 	})
 	return answer, err

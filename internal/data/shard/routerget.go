@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -29,6 +30,9 @@ type keyGroup struct {
 	candidates []topology.NodeID
 	// indexes are positions in the result of the Get.
 	indexes []int
+	// allowsOlderVersion is that of the request. olderVersion is the oldest that a replica has chosen then, or 0.
+	allowsOlderVersion bool
+	olderVersion       uint64
 }
 
 // Get returns the state of keys at version, in the order of keys.
@@ -54,6 +58,23 @@ func (r *Router) GetMetered(ctx context.Context, version uint64, keys []string, 
 			return nil, err
 		}
 	}
+	_, err := r.getFromReplicas(ctx, version, false, keys, entries, chargeBytes)
+	if err != nil {
+		return nil, err
+	}
+	return entries, nil
+}
+
+// GetAtAppliedVersion is GetMetered without a wait for the replicas to reach maxVersion. Each entry is the state of its key
+// at some version from minVersion through maxVersion.
+func (r *Router) GetAtAppliedVersion(ctx context.Context, maxVersion uint64, keys []string, chargeBytes func(int) error) (entries []object.Entry, minVersion uint64, err error) {
+	entries = newEntries(keys)
+	minVersion, err = r.getFromReplicas(ctx, maxVersion, true, keys, entries, chargeBytes)
+	return entries, minVersion, err
+}
+
+// getFromReplicas sets entries, and returns the oldest version that was read.
+func (r *Router) getFromReplicas(ctx context.Context, version uint64, allowsOlderVersion bool, keys []string, entries []object.Entry, chargeBytes func(int) error) (uint64, error) {
 	// chargeBytes may wait for a timer, and a goroutine that waits for a sync.Mutex stops the clock of package synctest.
 	lock := make(chan struct{}, 1)
 	chargeSerially := func(byteCount int) error {
@@ -61,8 +82,12 @@ func (r *Router) GetMetered(ctx context.Context, version uint64, keys []string, 
 		defer func() { <-lock }()
 		return chargeBytes(byteCount)
 	}
+	var groups []*keyGroup
 	err := retryUnavailable(ctx, func(isRetry bool) error {
-		groups := r.groupKeys(keys, !isRetry)
+		groups = r.groupKeys(keys, !isRetry)
+		for _, group := range groups {
+			group.allowsOlderVersion = allowsOlderVersion
+		}
 		if len(groups) == 1 {
 			return r.getGroup(ctx, version, groups[0], entries, chargeSerially)
 		}
@@ -73,10 +98,10 @@ func (r *Router) GetMetered(ctx context.Context, version uint64, keys []string, 
 		}
 		return calls.Wait()
 	})
-	if err != nil {
-		return nil, err
+	for _, group := range groups {
+		version = min(version, cmp.Or(group.olderVersion, version))
 	}
-	return entries, nil
+	return version, err
 }
 
 func (r *Router) getLocalEntries(version uint64, scope HistoryScope, entries []object.Entry, chargeBytes func(int) error) error {
@@ -148,21 +173,30 @@ func (r *Router) getGroup(ctx context.Context, version uint64, group *keyGroup, 
 	for indexes := group.indexes; len(indexes) > 0; {
 		request := &shardpb.GetRequest{
 			Version: version, HistorySnapshot: scope.Snapshot, PurgeVersion: scope.PurgeVersion, Keys: make([]string, min(len(indexes), maxCallKeyCount)),
+			AllowsOlderVersion: group.allowsOlderVersion,
 		}
 		for position := range request.Keys {
 			request.Keys[position] = entries[indexes[position]].Key
 		}
-		found, err := callReplicas(ctx, r, group.candidates, func(ctx context.Context, peer *transport.Peer) ([]object.Entry, error) {
+		type answer struct {
+			entries      []object.Entry
+			olderVersion uint64
+		}
+		first, err := callReplicas(ctx, r, group.candidates, func(ctx context.Context, peer *transport.Peer) (answer, error) {
 			response, err := getMethod.Call(ctx, peer, request)
 			if err != nil {
-				return nil, err
+				return answer{}, err
 			}
 			found, err := decodeEntries(response.Entries)
 			if len(found) == 0 || len(found) > len(request.Keys) {
-				return nil, codec.ErrMalformed
+				return answer{}, codec.ErrMalformed
 			}
-			return found, err
+			return answer{found, response.OlderVersion}, err
 		})
+		found := first.entries
+		if first.olderVersion != 0 {
+			group.olderVersion = min(first.olderVersion, cmp.Or(group.olderVersion, version))
+		}
 		if err == nil {
 			err = chargeBytes(sumDescriptorBytes(found))
 		}

@@ -29,7 +29,7 @@ func (r *Replica) registerHandlers() {
 	getMethod.Handle(r.env.Server, r.handleGet)
 	listMethod.Handle(r.env.Server, r.handleList)
 	getMethod.EnableBatches(r.env.Server, func(request *shardpb.GetRequest) (transport.Prerequisite, bool) {
-		return nil, HistoryScope{request.HistorySnapshot, request.PurgeVersion}.getRequiredVersion(request.Version) <= r.progress.getApplied()
+		return nil, request.AllowsOlderVersion || HistoryScope{request.HistorySnapshot, request.PurgeVersion}.getRequiredVersion(request.Version) <= r.progress.getApplied()
 	})
 	listMethod.EnableBatches(r.env.Server, func(request *shardpb.ListRequest) (transport.Prerequisite, bool) {
 		return nil, HistoryScope{request.HistorySnapshot, request.PurgeVersion}.getRequiredVersion(request.Version) <= r.progress.getApplied()
@@ -47,10 +47,13 @@ func (r *Replica) registerHandlers() {
 
 func (r *Replica) handleGet(ctx context.Context, request *shardpb.GetRequest) (*shardpb.GetResponse, error) {
 	entries, startTime := newEntries(request.Keys), time.Now()
-	scope := HistoryScope{request.HistorySnapshot, request.PurgeVersion}
-	if required := scope.getRequiredVersion(request.Version); r.progress.getApplied() < required {
+	scope, version, response := HistoryScope{request.HistorySnapshot, request.PurgeVersion}, request.Version, &shardpb.GetResponse{}
+	if applied := r.progress.getApplied(); request.AllowsOlderVersion && applied != 0 && applied < version && !r.isBelowFeedFloor() {
+		version, response.OlderVersion = applied, applied
+	}
+	if required := scope.getRequiredVersion(version); r.progress.getApplied() < required {
 		// A replica that lacks a key refuses without the wait.
-		if err := r.checkKeys(r.ranges.Load(), entries, request.Version); errcode.Has(err, errcode.Unavailable) {
+		if err := r.checkKeys(r.ranges.Load(), entries, version); errcode.Has(err, errcode.Unavailable) {
 			return nil, err
 		}
 		if err := r.admitRead(ctx, required); err != nil {
@@ -64,7 +67,7 @@ func (r *Replica) handleGet(ctx context.Context, request *shardpb.GetRequest) (*
 			return nil, err
 		}
 		step := entries[entryCount:min(entryCount+getStepKeyCount, len(entries))]
-		if err := r.getEntries(request.Version, scope, step); err != nil {
+		if err := r.getEntries(version, scope, step); err != nil {
 			return nil, err
 		}
 		entryCount, byteCount = entryCount+len(step), byteCount+sumDescriptorBytes(step)
@@ -73,7 +76,8 @@ func (r *Replica) handleGet(ctx context.Context, request *shardpb.GetRequest) (*
 		entries[index].Key = ""
 	}
 	r.observeRead(startTime)
-	return &shardpb.GetResponse{Entries: encodeEntries(entries[:entryCount])}, nil
+	response.Entries = encodeEntries(entries[:entryCount])
+	return response, nil
 }
 
 func newEntries(keys []string) []object.Entry {

@@ -139,36 +139,33 @@ func (x *UploadToken) GetExtraChunkCount() uint32 {
 	return 0
 }
 
-// BeginWriteRequest registers a commit at the home of a folder that it writes into.
-type BeginWriteRequest struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Folder string                 `protobuf:"bytes,1,opt,name=folder,proto3" json:"folder,omitempty"`
-	// The commit's first keys in the folder, without that prefix, in ascending order.
-	Names []string `protobuf:"bytes,2,rep,name=names,proto3" json:"names,omitempty"`
-	// The commit's own turn, or 0.
-	Ticket    uint64 `protobuf:"fixed64,3,opt,name=ticket,proto3" json:"ticket,omitempty"`
-	MaxWaitUs uint32 `protobuf:"varint,4,opt,name=max_wait_us,json=maxWaitUs,proto3" json:"max_wait_us,omitempty"`
-	// Bit i asks whether names[i] exists at version.
-	CheckedMask   uint64 `protobuf:"varint,5,opt,name=checked_mask,json=checkedMask,proto3" json:"checked_mask,omitempty"`
-	Version       uint64 `protobuf:"varint,6,opt,name=version,proto3" json:"version,omitempty"`
+// ReplicaReadRequest is the first read of a transaction, at a replica of the folder of its first listing.
+type ReplicaReadRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Gets  []*v1.Get              `protobuf:"bytes,1,rep,name=gets,proto3" json:"gets,omitempty"`
+	Lists []*v1.List             `protobuf:"bytes,2,rep,name=lists,proto3" json:"lists,omitempty"`
+	// The replica waits for this version, and reads at the newest that it has applied.
+	MinVersion uint64 `protobuf:"varint,3,opt,name=min_version,json=minVersion,proto3" json:"min_version,omitempty"`
+	// The principal that is charged for the memory. The sender has checked its rights.
+	Principal     string `protobuf:"bytes,4,opt,name=principal,proto3" json:"principal,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *BeginWriteRequest) Reset() {
-	*x = BeginWriteRequest{}
+func (x *ReplicaReadRequest) Reset() {
+	*x = ReplicaReadRequest{}
 	mi := &file_internal_gateway_gatewaypb_gateway_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *BeginWriteRequest) String() string {
+func (x *ReplicaReadRequest) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*BeginWriteRequest) ProtoMessage() {}
+func (*ReplicaReadRequest) ProtoMessage() {}
 
-func (x *BeginWriteRequest) ProtoReflect() protoreflect.Message {
+func (x *ReplicaReadRequest) ProtoReflect() protoreflect.Message {
 	mi := &file_internal_gateway_gatewaypb_gateway_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -180,446 +177,33 @@ func (x *BeginWriteRequest) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use BeginWriteRequest.ProtoReflect.Descriptor instead.
-func (*BeginWriteRequest) Descriptor() ([]byte, []int) {
+// Deprecated: Use ReplicaReadRequest.ProtoReflect.Descriptor instead.
+func (*ReplicaReadRequest) Descriptor() ([]byte, []int) {
 	return file_internal_gateway_gatewaypb_gateway_proto_rawDescGZIP(), []int{1}
 }
 
-func (x *BeginWriteRequest) GetFolder() string {
+func (x *ReplicaReadRequest) GetGets() []*v1.Get {
 	if x != nil {
-		return x.Folder
-	}
-	return ""
-}
-
-func (x *BeginWriteRequest) GetNames() []string {
-	if x != nil {
-		return x.Names
+		return x.Gets
 	}
 	return nil
 }
 
-func (x *BeginWriteRequest) GetTicket() uint64 {
+func (x *ReplicaReadRequest) GetLists() []*v1.List {
 	if x != nil {
-		return x.Ticket
-	}
-	return 0
-}
-
-func (x *BeginWriteRequest) GetMaxWaitUs() uint32 {
-	if x != nil {
-		return x.MaxWaitUs
-	}
-	return 0
-}
-
-func (x *BeginWriteRequest) GetCheckedMask() uint64 {
-	if x != nil {
-		return x.CheckedMask
-	}
-	return 0
-}
-
-func (x *BeginWriteRequest) GetVersion() uint64 {
-	if x != nil {
-		return x.Version
-	}
-	return 0
-}
-
-type BeginWriteResponse struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	IsContended bool                   `protobuf:"varint,2,opt,name=is_contended,json=isContended,proto3" json:"is_contended,omitempty"`
-	// The first checked key that exists, if any.
-	OccupiedKey string `protobuf:"bytes,3,opt,name=occupied_key,json=occupiedKey,proto3" json:"occupied_key,omitempty"`
-	// The turn whose commit should precede this one in the log, or 0, and how long that is worth waiting for.
-	Predecessor          uint64 `protobuf:"fixed64,4,opt,name=predecessor,proto3" json:"predecessor,omitempty"`
-	PredecessorTimeoutUs uint32 `protobuf:"varint,5,opt,name=predecessor_timeout_us,json=predecessorTimeoutUs,proto3" json:"predecessor_timeout_us,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
-}
-
-func (x *BeginWriteResponse) Reset() {
-	*x = BeginWriteResponse{}
-	mi := &file_internal_gateway_gatewaypb_gateway_proto_msgTypes[2]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *BeginWriteResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*BeginWriteResponse) ProtoMessage() {}
-
-func (x *BeginWriteResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gateway_gatewaypb_gateway_proto_msgTypes[2]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use BeginWriteResponse.ProtoReflect.Descriptor instead.
-func (*BeginWriteResponse) Descriptor() ([]byte, []int) {
-	return file_internal_gateway_gatewaypb_gateway_proto_rawDescGZIP(), []int{2}
-}
-
-func (x *BeginWriteResponse) GetIsContended() bool {
-	if x != nil {
-		return x.IsContended
-	}
-	return false
-}
-
-func (x *BeginWriteResponse) GetOccupiedKey() string {
-	if x != nil {
-		return x.OccupiedKey
-	}
-	return ""
-}
-
-func (x *BeginWriteResponse) GetPredecessor() uint64 {
-	if x != nil {
-		return x.Predecessor
-	}
-	return 0
-}
-
-func (x *BeginWriteResponse) GetPredecessorTimeoutUs() uint32 {
-	if x != nil {
-		return x.PredecessorTimeoutUs
-	}
-	return 0
-}
-
-// BeginWritesRequest holds the registrations of one batch at one home.
-type BeginWritesRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Writes        []*BeginWriteRequest   `protobuf:"bytes,1,rep,name=writes,proto3" json:"writes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *BeginWritesRequest) Reset() {
-	*x = BeginWritesRequest{}
-	mi := &file_internal_gateway_gatewaypb_gateway_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *BeginWritesRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*BeginWritesRequest) ProtoMessage() {}
-
-func (x *BeginWritesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gateway_gatewaypb_gateway_proto_msgTypes[3]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use BeginWritesRequest.ProtoReflect.Descriptor instead.
-func (*BeginWritesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_gateway_gatewaypb_gateway_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *BeginWritesRequest) GetWrites() []*BeginWriteRequest {
-	if x != nil {
-		return x.Writes
+		return x.Lists
 	}
 	return nil
 }
 
-type BeginWritesResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Results       []*BeginWriteResponse  `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *BeginWritesResponse) Reset() {
-	*x = BeginWritesResponse{}
-	mi := &file_internal_gateway_gatewaypb_gateway_proto_msgTypes[4]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *BeginWritesResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*BeginWritesResponse) ProtoMessage() {}
-
-func (x *BeginWritesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gateway_gatewaypb_gateway_proto_msgTypes[4]
+func (x *ReplicaReadRequest) GetMinVersion() uint64 {
 	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use BeginWritesResponse.ProtoReflect.Descriptor instead.
-func (*BeginWritesResponse) Descriptor() ([]byte, []int) {
-	return file_internal_gateway_gatewaypb_gateway_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *BeginWritesResponse) GetResults() []*BeginWriteResponse {
-	if x != nil {
-		return x.Results
-	}
-	return nil
-}
-
-// EndCommitRequest ends a turn or a registration whose home will not apply the commit.
-type EndCommitRequest struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	Ticket uint64                 `protobuf:"fixed64,1,opt,name=ticket,proto3" json:"ticket,omitempty"`
-	// The holder of ticket has finished without writing under the turn's name.
-	IsReader bool `protobuf:"varint,2,opt,name=is_reader,json=isReader,proto3" json:"is_reader,omitempty"`
-	// The first key of a BeginWriteRequest, with its folder.
-	Key string `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
-	// A version that includes the commit, or 0.
-	Version       uint64 `protobuf:"varint,4,opt,name=version,proto3" json:"version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *EndCommitRequest) Reset() {
-	*x = EndCommitRequest{}
-	mi := &file_internal_gateway_gatewaypb_gateway_proto_msgTypes[5]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *EndCommitRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*EndCommitRequest) ProtoMessage() {}
-
-func (x *EndCommitRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gateway_gatewaypb_gateway_proto_msgTypes[5]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use EndCommitRequest.ProtoReflect.Descriptor instead.
-func (*EndCommitRequest) Descriptor() ([]byte, []int) {
-	return file_internal_gateway_gatewaypb_gateway_proto_rawDescGZIP(), []int{5}
-}
-
-func (x *EndCommitRequest) GetTicket() uint64 {
-	if x != nil {
-		return x.Ticket
+		return x.MinVersion
 	}
 	return 0
 }
 
-func (x *EndCommitRequest) GetIsReader() bool {
-	if x != nil {
-		return x.IsReader
-	}
-	return false
-}
-
-func (x *EndCommitRequest) GetKey() string {
-	if x != nil {
-		return x.Key
-	}
-	return ""
-}
-
-func (x *EndCommitRequest) GetVersion() uint64 {
-	if x != nil {
-		return x.Version
-	}
-	return 0
-}
-
-type EndCommitResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *EndCommitResponse) Reset() {
-	*x = EndCommitResponse{}
-	mi := &file_internal_gateway_gatewaypb_gateway_proto_msgTypes[6]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *EndCommitResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*EndCommitResponse) ProtoMessage() {}
-
-func (x *EndCommitResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gateway_gatewaypb_gateway_proto_msgTypes[6]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use EndCommitResponse.ProtoReflect.Descriptor instead.
-func (*EndCommitResponse) Descriptor() ([]byte, []int) {
-	return file_internal_gateway_gatewaypb_gateway_proto_rawDescGZIP(), []int{6}
-}
-
-// ForwardedReadRequest is a read that takes a turn at the home of its folder.
-type ForwardedReadRequest struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	Read  *v1.ReadRequest        `protobuf:"bytes,1,opt,name=read,proto3" json:"read,omitempty"`
-	// The principal that is charged for the slots. The sender has checked its rights.
-	Principal     string `protobuf:"bytes,2,opt,name=principal,proto3" json:"principal,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ForwardedReadRequest) Reset() {
-	*x = ForwardedReadRequest{}
-	mi := &file_internal_gateway_gatewaypb_gateway_proto_msgTypes[7]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ForwardedReadRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ForwardedReadRequest) ProtoMessage() {}
-
-func (x *ForwardedReadRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gateway_gatewaypb_gateway_proto_msgTypes[7]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ForwardedReadRequest.ProtoReflect.Descriptor instead.
-func (*ForwardedReadRequest) Descriptor() ([]byte, []int) {
-	return file_internal_gateway_gatewaypb_gateway_proto_rawDescGZIP(), []int{7}
-}
-
-func (x *ForwardedReadRequest) GetRead() *v1.ReadRequest {
-	if x != nil {
-		return x.Read
-	}
-	return nil
-}
-
-func (x *ForwardedReadRequest) GetPrincipal() string {
-	if x != nil {
-		return x.Principal
-	}
-	return ""
-}
-
-// TakeTurnAtHomeRequest waits for the turn of a folder, ahead of first attempts.
-type TakeTurnAtHomeRequest struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	Name      string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	HoldMs    uint32                 `protobuf:"varint,2,opt,name=hold_ms,json=holdMs,proto3" json:"hold_ms,omitempty"`
-	TurnId    uint32                 `protobuf:"fixed32,3,opt,name=turn_id,json=turnId,proto3" json:"turn_id,omitempty"`
-	TimeoutMs uint32                 `protobuf:"varint,4,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
-	// The principal that is charged for the wait.
-	Principal     string `protobuf:"bytes,5,opt,name=principal,proto3" json:"principal,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *TakeTurnAtHomeRequest) Reset() {
-	*x = TakeTurnAtHomeRequest{}
-	mi := &file_internal_gateway_gatewaypb_gateway_proto_msgTypes[8]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *TakeTurnAtHomeRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*TakeTurnAtHomeRequest) ProtoMessage() {}
-
-func (x *TakeTurnAtHomeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gateway_gatewaypb_gateway_proto_msgTypes[8]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use TakeTurnAtHomeRequest.ProtoReflect.Descriptor instead.
-func (*TakeTurnAtHomeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_gateway_gatewaypb_gateway_proto_rawDescGZIP(), []int{8}
-}
-
-func (x *TakeTurnAtHomeRequest) GetName() string {
-	if x != nil {
-		return x.Name
-	}
-	return ""
-}
-
-func (x *TakeTurnAtHomeRequest) GetHoldMs() uint32 {
-	if x != nil {
-		return x.HoldMs
-	}
-	return 0
-}
-
-func (x *TakeTurnAtHomeRequest) GetTurnId() uint32 {
-	if x != nil {
-		return x.TurnId
-	}
-	return 0
-}
-
-func (x *TakeTurnAtHomeRequest) GetTimeoutMs() uint32 {
-	if x != nil {
-		return x.TimeoutMs
-	}
-	return 0
-}
-
-func (x *TakeTurnAtHomeRequest) GetPrincipal() string {
+func (x *ReplicaReadRequest) GetPrincipal() string {
 	if x != nil {
 		return x.Principal
 	}
@@ -639,7 +223,7 @@ type SpoolActionRequest struct {
 
 func (x *SpoolActionRequest) Reset() {
 	*x = SpoolActionRequest{}
-	mi := &file_internal_gateway_gatewaypb_gateway_proto_msgTypes[9]
+	mi := &file_internal_gateway_gatewaypb_gateway_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -651,7 +235,7 @@ func (x *SpoolActionRequest) String() string {
 func (*SpoolActionRequest) ProtoMessage() {}
 
 func (x *SpoolActionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gateway_gatewaypb_gateway_proto_msgTypes[9]
+	mi := &file_internal_gateway_gatewaypb_gateway_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -664,7 +248,7 @@ func (x *SpoolActionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpoolActionRequest.ProtoReflect.Descriptor instead.
 func (*SpoolActionRequest) Descriptor() ([]byte, []int) {
-	return file_internal_gateway_gatewaypb_gateway_proto_rawDescGZIP(), []int{9}
+	return file_internal_gateway_gatewaypb_gateway_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *SpoolActionRequest) GetKey() string {
@@ -696,7 +280,7 @@ type SpoolActionResponse struct {
 
 func (x *SpoolActionResponse) Reset() {
 	*x = SpoolActionResponse{}
-	mi := &file_internal_gateway_gatewaypb_gateway_proto_msgTypes[10]
+	mi := &file_internal_gateway_gatewaypb_gateway_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -708,7 +292,7 @@ func (x *SpoolActionResponse) String() string {
 func (*SpoolActionResponse) ProtoMessage() {}
 
 func (x *SpoolActionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_gateway_gatewaypb_gateway_proto_msgTypes[10]
+	mi := &file_internal_gateway_gatewaypb_gateway_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -721,7 +305,7 @@ func (x *SpoolActionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpoolActionResponse.ProtoReflect.Descriptor instead.
 func (*SpoolActionResponse) Descriptor() ([]byte, []int) {
-	return file_internal_gateway_gatewaypb_gateway_proto_rawDescGZIP(), []int{10}
+	return file_internal_gateway_gatewaypb_gateway_proto_rawDescGZIP(), []int{3}
 }
 
 var File_internal_gateway_gatewaypb_gateway_proto protoreflect.FileDescriptor
@@ -740,39 +324,13 @@ const file_internal_gateway_gatewaypb_gateway_proto_rawDesc = "" +
 	"\x06sha256\x18\x06 \x01(\fR\x06sha256\x12\x12\n" +
 	"\x04head\x18\x0e \x01(\fR\x04head\x12!\n" +
 	"\flegacy_types\x18\x0f \x03(\tR\vlegacyTypes\x12*\n" +
-	"\x11extra_chunk_count\x18\x10 \x01(\rR\x0fextraChunkCount\"\xb6\x01\n" +
-	"\x11BeginWriteRequest\x12\x16\n" +
-	"\x06folder\x18\x01 \x01(\tR\x06folder\x12\x14\n" +
-	"\x05names\x18\x02 \x03(\tR\x05names\x12\x16\n" +
-	"\x06ticket\x18\x03 \x01(\x06R\x06ticket\x12\x1e\n" +
-	"\vmax_wait_us\x18\x04 \x01(\rR\tmaxWaitUs\x12!\n" +
-	"\fchecked_mask\x18\x05 \x01(\x04R\vcheckedMask\x12\x18\n" +
-	"\aversion\x18\x06 \x01(\x04R\aversion\"\xb2\x01\n" +
-	"\x12BeginWriteResponse\x12!\n" +
-	"\fis_contended\x18\x02 \x01(\bR\visContended\x12!\n" +
-	"\foccupied_key\x18\x03 \x01(\tR\voccupiedKey\x12 \n" +
-	"\vpredecessor\x18\x04 \x01(\x06R\vpredecessor\x124\n" +
-	"\x16predecessor_timeout_us\x18\x05 \x01(\rR\x14predecessorTimeoutUs\"W\n" +
-	"\x12BeginWritesRequest\x12A\n" +
-	"\x06writes\x18\x01 \x03(\v2).quire.internal.gateway.BeginWriteRequestR\x06writes\"[\n" +
-	"\x13BeginWritesResponse\x12D\n" +
-	"\aresults\x18\x01 \x03(\v2*.quire.internal.gateway.BeginWriteResponseR\aresults\"s\n" +
-	"\x10EndCommitRequest\x12\x16\n" +
-	"\x06ticket\x18\x01 \x01(\x06R\x06ticket\x12\x1b\n" +
-	"\tis_reader\x18\x02 \x01(\bR\bisReader\x12\x10\n" +
-	"\x03key\x18\x03 \x01(\tR\x03key\x12\x18\n" +
-	"\aversion\x18\x04 \x01(\x04R\aversion\"\x13\n" +
-	"\x11EndCommitResponse\"_\n" +
-	"\x14ForwardedReadRequest\x12)\n" +
-	"\x04read\x18\x01 \x01(\v2\x15.quire.v1.ReadRequestR\x04read\x12\x1c\n" +
-	"\tprincipal\x18\x02 \x01(\tR\tprincipal\"\x9a\x01\n" +
-	"\x15TakeTurnAtHomeRequest\x12\x12\n" +
-	"\x04name\x18\x01 \x01(\tR\x04name\x12\x17\n" +
-	"\ahold_ms\x18\x02 \x01(\rR\x06holdMs\x12\x17\n" +
-	"\aturn_id\x18\x03 \x01(\aR\x06turnId\x12\x1d\n" +
-	"\n" +
-	"timeout_ms\x18\x04 \x01(\rR\ttimeoutMs\x12\x1c\n" +
-	"\tprincipal\x18\x05 \x01(\tR\tprincipal\"]\n" +
+	"\x11extra_chunk_count\x18\x10 \x01(\rR\x0fextraChunkCount\"\x9c\x01\n" +
+	"\x12ReplicaReadRequest\x12!\n" +
+	"\x04gets\x18\x01 \x03(\v2\r.quire.v1.GetR\x04gets\x12$\n" +
+	"\x05lists\x18\x02 \x03(\v2\x0e.quire.v1.ListR\x05lists\x12\x1f\n" +
+	"\vmin_version\x18\x03 \x01(\x04R\n" +
+	"minVersion\x12\x1c\n" +
+	"\tprincipal\x18\x04 \x01(\tR\tprincipal\"]\n" +
 	"\x12SpoolActionRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x16\n" +
 	"\x06record\x18\x02 \x01(\fR\x06record\x12\x1d\n" +
@@ -792,30 +350,23 @@ func file_internal_gateway_gatewaypb_gateway_proto_rawDescGZIP() []byte {
 	return file_internal_gateway_gatewaypb_gateway_proto_rawDescData
 }
 
-var file_internal_gateway_gatewaypb_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_internal_gateway_gatewaypb_gateway_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_internal_gateway_gatewaypb_gateway_proto_goTypes = []any{
-	(*UploadToken)(nil),           // 0: quire.internal.gateway.UploadToken
-	(*BeginWriteRequest)(nil),     // 1: quire.internal.gateway.BeginWriteRequest
-	(*BeginWriteResponse)(nil),    // 2: quire.internal.gateway.BeginWriteResponse
-	(*BeginWritesRequest)(nil),    // 3: quire.internal.gateway.BeginWritesRequest
-	(*BeginWritesResponse)(nil),   // 4: quire.internal.gateway.BeginWritesResponse
-	(*EndCommitRequest)(nil),      // 5: quire.internal.gateway.EndCommitRequest
-	(*EndCommitResponse)(nil),     // 6: quire.internal.gateway.EndCommitResponse
-	(*ForwardedReadRequest)(nil),  // 7: quire.internal.gateway.ForwardedReadRequest
-	(*TakeTurnAtHomeRequest)(nil), // 8: quire.internal.gateway.TakeTurnAtHomeRequest
-	(*SpoolActionRequest)(nil),    // 9: quire.internal.gateway.SpoolActionRequest
-	(*SpoolActionResponse)(nil),   // 10: quire.internal.gateway.SpoolActionResponse
-	(*v1.ReadRequest)(nil),        // 11: quire.v1.ReadRequest
+	(*UploadToken)(nil),         // 0: quire.internal.gateway.UploadToken
+	(*ReplicaReadRequest)(nil),  // 1: quire.internal.gateway.ReplicaReadRequest
+	(*SpoolActionRequest)(nil),  // 2: quire.internal.gateway.SpoolActionRequest
+	(*SpoolActionResponse)(nil), // 3: quire.internal.gateway.SpoolActionResponse
+	(*v1.Get)(nil),              // 4: quire.v1.Get
+	(*v1.List)(nil),             // 5: quire.v1.List
 }
 var file_internal_gateway_gatewaypb_gateway_proto_depIdxs = []int32{
-	1,  // 0: quire.internal.gateway.BeginWritesRequest.writes:type_name -> quire.internal.gateway.BeginWriteRequest
-	2,  // 1: quire.internal.gateway.BeginWritesResponse.results:type_name -> quire.internal.gateway.BeginWriteResponse
-	11, // 2: quire.internal.gateway.ForwardedReadRequest.read:type_name -> quire.v1.ReadRequest
-	3,  // [3:3] is the sub-list for method output_type
-	3,  // [3:3] is the sub-list for method input_type
-	3,  // [3:3] is the sub-list for extension type_name
-	3,  // [3:3] is the sub-list for extension extendee
-	0,  // [0:3] is the sub-list for field type_name
+	4, // 0: quire.internal.gateway.ReplicaReadRequest.gets:type_name -> quire.v1.Get
+	5, // 1: quire.internal.gateway.ReplicaReadRequest.lists:type_name -> quire.v1.List
+	2, // [2:2] is the sub-list for method output_type
+	2, // [2:2] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_internal_gateway_gatewaypb_gateway_proto_init() }
@@ -829,7 +380,7 @@ func file_internal_gateway_gatewaypb_gateway_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_gateway_gatewaypb_gateway_proto_rawDesc), len(file_internal_gateway_gatewaypb_gateway_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -3,15 +3,13 @@ package certifier
 import (
 	"encoding/binary"
 	"fmt"
-	"slices"
 
 	"github.com/palisade-docs/quire/internal/base/codec"
 	"github.com/palisade-docs/quire/internal/base/object"
 )
 
 // In a body of bodyKindRecords, each record follows a varint: twice the index of its bundle, plus one if the group id
-// and the batch id come between them. Otherwise it has the batch of the previous record. The first record names its
-// batch, so bodies merge by concatenation.
+// and the batch id come between them. Otherwise it has the batch of the previous record.
 
 // Run is records, each encoded by AppendRecord, whose bundles are consecutive in one stored batch.
 type Run struct {
@@ -47,53 +45,25 @@ func EncodeRuns(runs ...Run) []byte {
 	return body
 }
 
-// MergeBodies returns one body with the records of bodies, which CountRecords has accepted. There is at least one.
-func MergeBodies(bodies [][]byte) []byte {
-	if len(bodies) == 1 {
-		return bodies[0]
+// SplitChains returns a Run for each record of a result of EncodeRuns, together with those that are chained to it.
+// It returns false for any other body. The runs alias body.
+func SplitChains(body []byte) (chains []Run, isValid bool) {
+	recordCount := 0
+	if len(body) == 0 || body[0] != bodyKindRecords || visitRecords(body[1:], func(BundleLocation, EncodedRecord) { recordCount++ }) != nil {
+		return nil, false
 	}
-	parts := slices.Clone(bodies)
-	for index := 1; index < len(parts); index++ {
-		parts[index] = parts[index][1:]
-	}
-	return slices.Concat(parts...)
-}
-
-// CountRecords returns the number of records in a result of EncodeRuns, and false for any other body.
-func CountRecords(body []byte) (recordCount int, isValid bool) {
-	if len(body) == 0 || body[0] != bodyKindRecords {
-		return 0, false
-	}
-	err := visitRecords(body[1:], func(BundleLocation, EncodedRecord) { recordCount++ })
-	return recordCount, err == nil
-}
-
-// FilterRecords returns body, which CountRecords has accepted, without the records that isKept rejects, and their indexes.
-// A chained record is kept exactly if its predecessor is. The result is nil if no record remains.
-func FilterRecords(body []byte, isKept func(index int, record EncodedRecord) bool) (filtered []byte, removedIndexes []int) {
-	index, isRemoved := 0, false
-	_ = visitRecords(body[1:], func(_ BundleLocation, record EncodedRecord) {
-		if !record.isChained() {
-			isRemoved = !isKept(index, record)
-		}
-		if isRemoved {
-			removedIndexes = append(removedIndexes, index)
-		}
-		index++
-	})
-	if len(removedIndexes) == 0 {
-		return body, nil
-	} else if len(removedIndexes) == index {
-		return nil, removedIndexes
-	}
-	runs, index := make([]Run, 0, index), 0
+	records, chains, isValid := make([][]byte, 0, recordCount), make([]Run, 0, recordCount), true
 	_ = visitRecords(body[1:], func(location BundleLocation, record EncodedRecord) {
-		if _, isRemoved := slices.BinarySearch(removedIndexes, index); !isRemoved {
-			runs = append(runs, Run{Ref: location.Batch, FirstIndex: location.Index, Records: [][]byte{record}})
+		if !record.isChained() || len(chains) == 0 {
+			chains = append(chains, Run{Ref: location.Batch, FirstIndex: location.Index})
+			isValid = isValid && !record.isChained()
 		}
-		index++
+		last := &chains[len(chains)-1]
+		isValid = isValid && location == BundleLocation{last.Ref, last.FirstIndex + uint32(len(last.Records))}
+		records = append(records, record)
+		last.Records = records[len(records)-len(last.Records)-1:]
 	})
-	return EncodeRuns(runs...), removedIndexes
+	return chains, isValid
 }
 
 // BundleLocation is the position of a bundle in a stored batch.

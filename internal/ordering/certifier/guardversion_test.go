@@ -5,7 +5,6 @@ import (
 	"testing"
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
-	"github.com/palisade-docs/quire/internal/base/object"
 )
 
 func TestNewerWriteLeavesTheIDUndecided(t *testing.T) {
@@ -71,19 +70,6 @@ func TestGuardRangesRefuseOnlyForTheirOwnKeys(t *testing.T) {
 			requireEqual(t, "outcome", voter.applyNext(StampEntry(EntryTime{}, voter.precheckBatch(encodeBatchBody(record)))).Outcomes[0], expected)
 		}
 	}
-}
-
-func TestFilterKeepsChainsWholeAndLocationsUnchanged(t *testing.T) {
-	var records [][]byte
-	for index := range 5 {
-		records = append(records, AppendRecord(nil, &Record{Snapshot: uint64(1 + index)}))
-	}
-	EncodedRecord(records[1]).MarkChained()
-	EncodedRecord(records[3]).MarkChained()
-	ref := object.BatchRef{GroupID: 1, BatchID: 2}
-	body, removedIndexes := FilterRecords(EncodeRuns(Run{Ref: ref, Records: records}), func(index int, _ EncodedRecord) bool { return index == 1 || index == 2 })
-	batch, err := DecodeEntry(StampEntry(EntryTime{}, body))
-	requireEqual(t, "result", fmt.Sprint(removedIndexes, batch.Locations, err), fmt.Sprint([]int{0, 1, 4}, []BundleLocation{{ref, 2}, {ref, 3}}, nil))
 }
 
 func TestVerdictLogRetainsEveryStatus(t *testing.T) {

@@ -58,10 +58,12 @@ const (
 	StatusWithheld
 	// StatusBlocked stands for a record that a range lease has kept out of the log. No verdict has it.
 	StatusBlocked
+	// StatusUnconfirmedAbsence stands for a record that the leader has kept out of the log, because IsUnwrittenSince was false. No verdict has it.
+	StatusUnconfirmedAbsence
 )
 
 func (s Status) String() string {
-	return [...]string{"unknown", "committed", "aborted", "expired", "invalid", "suspended", "foreign_resend", "unchecked_upload", "newer_write", "withheld", "blocked"}[min(s, StatusBlocked)]
+	return [...]string{"unknown", "committed", "aborted", "expired", "invalid", "suspended", "foreign_resend", "unchecked_upload", "newer_write", "withheld", "blocked", "unconfirmed_absence"}[min(s, StatusUnconfirmedAbsence)]
 }
 
 // Reason is the cause of an abort. The numbers are stored on disk.

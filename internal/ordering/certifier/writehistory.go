@@ -30,8 +30,8 @@ type writeHistory struct {
 	mutex           sync.RWMutex
 	backgroundMutex sync.Mutex
 
-	// version is the newest commit.
-	version keyspace.Version
+	// The history has every commit above floor, and version is the newest.
+	floor, version keyspace.Version
 	// budgetBytes changes no answer. Above it, a leader proposes a higher conflict floor.
 	budgetBytes int
 	// A conflict.History takes writes in version order, so the deferred commits have their own.
@@ -52,7 +52,7 @@ type deferredCommit struct {
 
 func newWriteHistory(version keyspace.Version, budgetBytes int) *writeHistory {
 	generationBytes := budgetBytes / generationsPerBudget
-	return &writeHistory{version: version, budgetBytes: budgetBytes, inline: conflict.NewHistory(generationBytes), bulk: conflict.NewHistory(generationBytes)}
+	return &writeHistory{floor: version, version: version, budgetBytes: budgetBytes, inline: conflict.NewHistory(generationBytes), bulk: conflict.NewHistory(generationBytes)}
 }
 
 // addRecord records the writes of a commit at version.
@@ -145,6 +145,7 @@ func (h *writeHistory) findWrittenKey(list *conflict.KeyList, keys [][]byte, ver
 
 // trimBelow declares that no later decision has a snapshot below floor.
 func (h *writeHistory) trimBelow(floor keyspace.Version) {
+	h.floor = max(h.floor, floor)
 	h.inline.Trim(floor)
 	h.bulk.Trim(floor)
 	h.deferred = slices.DeleteFunc(h.deferred, func(commit *deferredCommit) bool { return commit.version <= floor })

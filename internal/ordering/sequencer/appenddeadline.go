@@ -1,13 +1,11 @@
 package sequencer
 
 import (
-	"context"
 	"sync"
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/ordering/sequencer/sequencerpb"
-	"github.com/palisade-docs/quire/internal/rpc/transport"
 )
 
 // clockDriftDivisor bounds the relative drift of two monotonic clocks.
@@ -54,18 +52,7 @@ func (c *leaderClock) convertDeadline(deadline time.Time) *sequencerpb.LeaderTim
 	return &sequencerpb.LeaderTime{ClockId: c.id, ElapsedMs: deadline.Sub(c.startTime).Milliseconds()}
 }
 
-// sendBatch calls peer again if it refuses a deadline that has not passed, as a new leader does.
-func (c *Client) sendBatch(
-	ctx context.Context, peer *transport.Peer, batch []byte, summaryAfter uint64, appendDeadline time.Time, order *sequencerpb.Order, isResend bool,
-) (*sequencerpb.ProposeResponse, error) {
-	for {
-		request := &sequencerpb.ProposeRequest{Body: batch, SummaryAfter: summaryAfter, AppendDeadline: c.leaderClock.convertDeadline(appendDeadline), Order: order, IsResend: isResend}
-		response, err := certifyMethod.Call(ctx, peer, request)
-		if err != nil || response.RefusalTime == nil {
-			return response, err
-		}
-		if c.leaderClock.addSample(response.RefusalTime); time.Until(appendDeadline) <= time.Millisecond {
-			return response, nil
-		}
-	}
+// isPassed reports whether an append at now would miss deadline, which may be nil.
+func isPassed(deadline, now *sequencerpb.LeaderTime) bool {
+	return deadline != nil && (deadline.ClockId != now.ClockId || deadline.ElapsedMs < now.ElapsedMs)
 }

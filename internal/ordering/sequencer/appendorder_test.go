@@ -16,7 +16,7 @@ import (
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/ordering/certifier"
-	"github.com/palisade-docs/quire/internal/ordering/rangelease"
+	"github.com/palisade-docs/quire/internal/ordering/lease"
 	"github.com/palisade-docs/quire/internal/ordering/sequencer"
 	"github.com/palisade-docs/quire/internal/ordering/sequencer/sequencerpb"
 )
@@ -30,7 +30,7 @@ func TestWriterDoesNotOvertakeTheSlowEntryOfALeaseHolder(t *testing.T) {
 		var delaysNextEntry atomic.Bool
 		voterEnvironment := cluster.Environments[1]
 		voterEnvironment.Clock = func() time.Time {
-			if delaysNextEntry.Load() && bytes.Contains(debug.Stack(), []byte("appendParts")) && delaysNextEntry.Swap(false) {
+			if delaysNextEntry.Load() && bytes.Contains(debug.Stack(), []byte("appendRecords")) && delaysNextEntry.Swap(false) {
 				time.Sleep(encodingDuration)
 			}
 			return time.Now()
@@ -39,29 +39,30 @@ func TestWriterDoesNotOvertakeTheSlowEntryOfALeaseHolder(t *testing.T) {
 		client := sequencer.NewClient(cluster.Environments[2])
 		t.Cleanup(client.Close)
 		grant, err := client.RequestLease(t.Context(), &sequencerpb.LeaseRequest{
-			Id: leaseID, Kind: uint32(rangelease.KindShort), TermMs: 1000, Protected: topology.EncodeRangeSet(keyspace.RangeSet{keyspace.NewPrefixRange("source/")}),
+			Id: leaseID, Kind: uint32(lease.KindShort), TermMs: 1000, Protected: topology.EncodeRangeSet(keyspace.RangeSet{keyspace.NewPrefixRange("source/")}),
 		}, time.Second)
 		if err != nil {
 			t.Fatal(err)
 		}
-		requireCommit := func(record certifier.Record, order *sequencerpb.Order) {
+		requireCommit := func(record certifier.Record, id lease.ID) {
 			record.Snapshot = grant.Position.Version
 			copy(record.ID.Hash[:], record.WriteKeys[0])
-			outcomes, _, err := client.Certify(t.Context(), certifier.EncodeRuns(certifier.Run{Records: [][]byte{certifier.AppendRecord(nil, &record)}}), time.Time{}, order)
-			if err != nil || outcomes[0].Status != certifier.StatusCommitted {
-				t.Errorf("the record that writes %q got %+v and error %v, expected a commit", record.WriteKeys, outcomes, err)
+			item := newItem(&record)
+			item.RangeLeaseID = id
+			if decision := certifyItem(t, client, item, time.Time{}); decision.Err != nil || decision.Outcomes[0].Status != certifier.StatusCommitted {
+				t.Errorf("the record that writes %q got %+v, expected a commit", record.WriteKeys, decision)
 			}
 		}
 		delaysNextEntry.Store(true)
 		var holder sync.WaitGroup
 		holder.Go(func() {
-			requireCommit(certifier.Record{ReadKeys: []string{"source/key"}, WriteKeys: []string{"target/key"}}, &sequencerpb.Order{LeaseIds: map[uint32]uint64{0: leaseID}})
+			requireCommit(certifier.Record{ReadKeys: []string{"source/key"}, WriteKeys: []string{"target/key"}}, leaseID)
 		})
 		time.Sleep(encodingDuration / 2)
 		if delaysNextEntry.Load() {
 			t.Error("the entry of the holder was not delayed")
 		}
-		requireCommit(certifier.Record{WriteKeys: []string{"source/key"}}, nil)
+		requireCommit(certifier.Record{WriteKeys: []string{"source/key"}}, 0)
 		holder.Wait()
 	})
 }

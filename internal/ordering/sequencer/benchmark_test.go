@@ -107,15 +107,15 @@ func (c *logCluster) certifyBatch(ctx context.Context, gateway *sequencer.Client
 		records[index] = c.generator.AppendRecord(records[index][:0], snapshot)
 	}
 	startTime := time.Now()
-	outcomes, _, err := gateway.Certify(ctx, certifier.EncodeRuns(certifier.Run{Ref: object.BatchRef{GroupID: 1, BatchID: 1}, Records: records}), time.Time{}, nil)
-	for _, outcome := range outcomes {
+	decision := gateway.Certify(ctx, []sequencer.Item{{Run: certifier.Run{Ref: object.BatchRef{GroupID: 1, BatchID: 1}, Records: records}}}, time.Time{})[0]
+	for _, outcome := range decision.Outcomes {
 		if outcome.Reason == certifier.ReasonConflict {
 			abortCount++
 		} else if outcome.Status != certifier.StatusCommitted {
 			return 0, 0, fmt.Errorf("outcome is %+v, expected a commit or a conflict", outcome)
 		}
 	}
-	return time.Since(startTime), abortCount, err
+	return time.Since(startTime), abortCount, decision.Err
 }
 
 // certifyRecords keeps pipelineDepth batches in flight until recordCount records are decided. It

@@ -9,6 +9,7 @@ import (
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/tracing"
 	"github.com/palisade-docs/quire/internal/ordering/certifier"
+	"github.com/palisade-docs/quire/internal/ordering/lease"
 	"github.com/palisade-docs/quire/internal/ordering/sequencer/sequencerpb"
 	"github.com/palisade-docs/quire/internal/rpc/pacing"
 )
@@ -19,23 +20,42 @@ const (
 	entryInterval = time.Millisecond
 	// A proposal above maxMergedEntryBytes is an entry of its own.
 	maxMergedEntryBytes = 256 << 10
+	// maxHeldChainBytes bounds the records that a folder lease holds.
+	maxHeldChainBytes = 64 << 10
 )
 
-// entryPart is the proposal of one gateway within a merged entry.
-type entryPart struct {
-	body           []byte
-	recordCount    int
+// proposal is the records of one call at the leader, or one held chain.
+type proposal struct {
+	chains         []chain
+	byteCount      int
 	appendDeadline *sequencerpb.LeaderTime
-	order          *sequencerpb.Order
 	isResend       bool
 	// trace may be nil.
 	trace *tracing.Trace
-	// blockedIndexes lists the records that a range lease has removed from body.
-	blockedIndexes []int
-	// When the entry is decided, either refusalTime or outcomes is set.
-	refusalTime *sequencerpb.LeaderTime
-	outcomes    []certifier.Outcome
+	// done is closed when the fields below and the outcomes of the chains are set. version is 0 unless an entry was appended.
+	done         chan struct{}
+	refusalTime  *sequencerpb.LeaderTime
+	version      keyspace.Version
+	err          error
+	hasHeldChain bool
 }
+
+// chain is a record with those that are chained to it. They enter the log together or not at all.
+type chain struct {
+	run          certifier.Run
+	rangeLeaseID lease.ID
+	folders      lease.Record
+	// Exactly one of these is set in the end: outcomes by the certifier, status for records that are in no log, or heldID.
+	outcomes []certifier.Outcome
+	status   certifier.Status
+	heldID   uint64
+}
+
+func newProposal(chains []chain) *proposal {
+	return &proposal{chains: chains, done: make(chan struct{})}
+}
+
+func (c *chain) getFirstRecord() certifier.EncodedRecord { return c.run.Records[0] }
 
 func (s *Server) certify(ctx context.Context, request *sequencerpb.ProposeRequest) (response *sequencerpb.ProposeResponse, err error) {
 	if err := s.checkMembership(); err != nil {
@@ -44,90 +64,130 @@ func (s *Server) certify(ctx context.Context, request *sequencerpb.ProposeReques
 	if err := s.checkVersions(); err != nil {
 		return nil, err
 	}
+	if held := s.leases.claimHeld(request.HeldId); held != nil {
+		defer tracing.StartSpan(ctx, "leader.held").End()
+		return s.awaitResponse(ctx, held, 0)
+	}
 	precheckSpan := tracing.StartSpan(ctx, "leader.precheck")
 	err = s.machine.PrecheckBatch(ctx, request.Body, func(body []byte) (err error) {
-		recordCount, hasRecords := certifier.CountRecords(body)
+		runs, hasRecords := certifier.SplitChains(body)
 		if !hasRecords {
 			_, err = s.appendEntry(ctx, body, &appendOrder{})
 			return err
 		}
-		part := &entryPart{body: body, recordCount: recordCount, appendDeadline: request.AppendDeadline, order: request.Order, isResend: request.IsResend, trace: tracing.GetTrace(ctx)}
-		precheckSpan.End()
-		response, err = s.certifyPart(ctx, part, request)
+		own, err := s.validateRecords(ctx, runs, request)
+		if precheckSpan.End(); err != nil {
+			return err
+		}
+		defer own.trace.AddSpanSinceLast("leader.reply")
+		s.submitProposal(own)
+		response, err = s.awaitResponse(ctx, own, request.SummaryAfter)
 		return err
 	})
 	return response, err
 }
 
-// certifyPart adds part to the next entry, and returns its decisions.
-func (s *Server) certifyPart(ctx context.Context, part *entryPart, request *sequencerpb.ProposeRequest) (*sequencerpb.ProposeResponse, error) {
-	defer part.trace.AddSpanSinceLast("leader.reply")
-	var entry *pacing.Round[*entryPart, keyspace.Version]
-	s.arrivals.submitInOrder(ctx, request.Order, func() {
-		part.trace.AddSpanSinceLast("leader.predecessors")
-		entry, _ = s.entries.SubmitItem(s.tasks, part, len(part.body), pacing.Spacing{Interval: entryInterval}, s.appendParts)
-	})
-	if !entry.WaitUntilDone(ctx) {
-		return nil, errcode.New(errcode.OutcomeUnknown, "the proposal was accepted but not yet applied: %v", ctx.Err())
+// validateRecords performs the absence checks of request, and all work on its runs that needs no lock.
+func (s *Server) validateRecords(ctx context.Context, runs []certifier.Run, request *sequencerpb.ProposeRequest) (*proposal, error) {
+	own := newProposal(make([]chain, len(runs)))
+	own.byteCount, own.appendDeadline, own.isResend, own.trace = len(request.Body), request.AppendDeadline, request.IsResend, tracing.GetTrace(ctx)
+	checks, folderIDs, recordIndex := request.AbsenceChecks, request.Order.GetFolderLeaseIds(), 0
+	hashes := make([]lease.FolderHash, 0, 2*len(runs))
+	for index, run := range runs {
+		c := &own.chains[index]
+		c.run, c.rangeLeaseID = run, lease.ID(request.Order.GetLeaseIds()[uint32(recordIndex)])
+		if len(checks) > 0 && int(checks[0].RecordIndex) == recordIndex {
+			if !s.confirmAbsence(ctx, c.getFirstRecord(), checks[0]) {
+				c.status = certifier.StatusUnconfirmedAbsence
+			}
+			checks = checks[1:]
+		}
+		firstHashIndex := len(hashes)
+		hashes = appendWrittenFolders(hashes, c.getFirstRecord())
+		c.folders.Folders = slices.Clip(hashes[firstHashIndex:])
+		for _, record := range run.Records {
+			c.folders.ByteCount += len(record)
+		}
+		if recordIndex < len(folderIDs) {
+			// The holder of a folder may be waiting for this record's range lease.
+			c.folders.ID = lease.ID(folderIDs[recordIndex])
+			c.folders.MayBeHeld = !own.isResend && c.rangeLeaseID == 0 && c.folders.ByteCount <= maxHeldChainBytes && !c.getFirstRecord().IsBulk()
+		}
+		recordIndex += len(run.Records)
 	}
-	version, err := entry.GetResult()
-	if part.refusalTime != nil {
-		return &sequencerpb.ProposeResponse{RefusalTime: part.refusalTime}, nil
-	} else if err != nil {
-		return nil, err
+	if len(checks) > 0 {
+		return nil, errcode.New(errcode.InvalidArgument, "an absence check has record_index %d, at which no chain begins", checks[0].RecordIndex)
 	}
-	response := &sequencerpb.ProposeResponse{Outcomes: make([]*sequencerpb.Outcome, part.recordCount)}
-	// Only an appended entry confirms the leadership.
-	if part.body != nil {
-		response.Position = s.buildPosition(version, request.SummaryAfter)
-	}
-	messages := make([]sequencerpb.Outcome, part.recordCount)
-	for index := range part.outcomes {
-		response.Outcomes[index] = encodeOutcome(&part.outcomes[index], &messages[index])
-	}
-	return response, nil
+	return own, nil
 }
 
-// appendParts appends the records that meet their deadlines and that no lease blocks as one entry, and returns the version after it.
-func (s *Server) appendParts(ctx context.Context, parts []*entryPart) (keyspace.Version, error) {
+func (s *Server) confirmAbsence(ctx context.Context, record certifier.EncodedRecord, check *sequencerpb.AbsenceCheck) bool {
+	// A new leader may not have applied the snapshot yet.
+	if record.GetSnapshot() > s.machine.GetVersion() && s.log.ReadIndex(ctx) != nil {
+		return false
+	}
+	return s.machine.IsUnwrittenSince(record, check.KeyMask, check.Version)
+}
+
+// submitProposal adds own to the next entry.
+func (s *Server) submitProposal(own *proposal) {
+	s.entries.SubmitItem(s.tasks, own, own.byteCount, pacing.Spacing{Interval: entryInterval}, s.appendRecords)
+}
+
+// appendRecords appends the records that the leases admit as one entry, and ends their proposals.
+func (s *Server) appendRecords(ctx context.Context, proposals []*proposal) (struct{}, error) {
 	var traces tracing.Group
-	for _, part := range parts {
-		part.trace.AddSpanSinceLast("leader.entry")
-		traces.AddMember(part.trace)
+	for _, own := range proposals {
+		own.trace.AddSpanSinceLast("leader.entry")
+		traces.AddMember(own.trace)
 	}
-	ctx = traces.Attach(ctx)
-	appendSpan := tracing.StartSpan(ctx, "leader.lease_check")
-	now, bodies := s.readLeaderTime(), make([][]byte, 0, len(parts))
-	parts = slices.DeleteFunc(parts, func(part *entryPart) bool {
-		if deadline := part.appendDeadline; deadline != nil && (deadline.ClockId != now.ClockId || deadline.ElapsedMs < now.ElapsedMs) {
-			part.refusalTime = now
-		}
-		return part.refusalTime != nil
-	})
-	order, endAppend := s.leases.beginAppend(parts)
-	defer endAppend()
-	appendSpan.End()
-	for _, part := range parts {
-		if part.body != nil {
-			bodies = append(bodies, part.body)
+	ctx, cancel := context.WithTimeout(traces.Attach(ctx), callTimeout)
+	defer cancel()
+	span := tracing.StartSpan(ctx, "leader.lease_check")
+	closed := s.leases.closeEntry(proposals, s.readLeaderTime())
+	span.End()
+	result, err := &certifier.Result{}, error(nil)
+	if len(closed.chains) > 0 {
+		result, err = s.appendEntry(ctx, closed.encodeBody(), &closed.order)
+	}
+	s.leases.endEntry(closed)
+	closed.endProposals(result, err)
+	return struct{}{}, nil
+}
+
+// awaitResponse returns the decisions of own.
+func (s *Server) awaitResponse(ctx context.Context, own *proposal, summaryAfter keyspace.Version) (*sequencerpb.ProposeResponse, error) {
+	select {
+	case <-own.done:
+	case <-ctx.Done():
+		return nil, errcode.New(errcode.OutcomeUnknown, "the proposal was accepted but not yet applied: %v", ctx.Err())
+	}
+	switch {
+	case own.refusalTime != nil:
+		return &sequencerpb.ProposeResponse{RefusalTime: own.refusalTime}, nil
+	case own.err != nil && own.hasHeldChain:
+		return nil, errcode.New(errcode.OutcomeUnknown, "the leader holds a record of the proposal, and its entry has failed: %v", own.err)
+	case own.err != nil:
+		return nil, own.err
+	}
+	response := &sequencerpb.ProposeResponse{Outcomes: make([]*sequencerpb.Outcome, 0, len(own.chains))}
+	// Only an appended entry confirms the leadership.
+	if own.version != 0 {
+		response.Position = s.buildPosition(own.version, summaryAfter)
+	}
+	messages := make([]sequencerpb.Outcome, len(own.chains))
+	for index := range own.chains {
+		c := &own.chains[index]
+		for offset := range c.run.Records {
+			message := &messages[index]
+			if offset > 0 {
+				message = new(sequencerpb.Outcome)
+			}
+			if message.Status, message.HeldId = uint32(c.status), c.heldID; c.outcomes != nil {
+				encodeOutcome(&c.outcomes[offset], message)
+			}
+			response.Outcomes = append(response.Outcomes, message)
 		}
 	}
-	result := &certifier.Result{}
-	if len(bodies) > 0 {
-		ctx, cancel := context.WithTimeout(ctx, callTimeout)
-		defer cancel()
-		var err error
-		if result, err = s.appendEntry(ctx, certifier.MergeBodies(bodies), order); err != nil {
-			return 0, err
-		}
-	}
-	outcomes := result.Outcomes
-	for _, part := range parts {
-		count := part.recordCount - len(part.blockedIndexes)
-		part.outcomes, outcomes = outcomes[:count:count], outcomes[count:]
-		for _, index := range part.blockedIndexes {
-			part.outcomes = slices.Insert(part.outcomes, index, certifier.Outcome{Status: certifier.StatusBlocked})
-		}
-	}
-	return result.Version, nil
+	return response, nil
 }

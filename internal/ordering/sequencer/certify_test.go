@@ -3,7 +3,6 @@ package sequencer_test
 import (
 	"errors"
 	"path"
-	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -17,7 +16,6 @@ import (
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/ordering/certifier"
 	"github.com/palisade-docs/quire/internal/ordering/sequencer"
-	"github.com/palisade-docs/quire/internal/ordering/sequencer/sequencerpb"
 )
 
 // startSoleVoter starts node 1 with slow syncs. Nodes 2 and 3 are for gateways.
@@ -33,6 +31,19 @@ func startSoleVoter(t *testing.T) (*environmenttest.Cluster, *certifier.Machine)
 		return nil
 	})
 	return cluster, startVoter(t, cluster.Environments[1], errorfs.Wrap(vfs.NewMem(), delaySync), clusterMap)
+}
+
+func newItem(record *certifier.Record) sequencer.Item {
+	return sequencer.Item{Run: certifier.Run{Records: [][]byte{certifier.AppendRecord(nil, record)}}}
+}
+
+// certifyItem returns the final decision of item.
+func certifyItem(t *testing.T, client *sequencer.Client, item sequencer.Item, appendDeadline time.Time) sequencer.Decision {
+	decision := client.Certify(t.Context(), []sequencer.Item{item}, appendDeadline)[0]
+	if decision.IsHeld() {
+		return client.AwaitHeld(t.Context(), item, appendDeadline, decision)
+	}
+	return decision
 }
 
 func TestProposalsShareEntriesAndKeepTheirOwnResults(t *testing.T) {
@@ -55,7 +66,8 @@ func TestProposalsShareEntriesAndKeepTheirOwnResults(t *testing.T) {
 				copy(record.ID.Hash[:], record.WritesDigest[:])
 				run.Records = append(run.Records, certifier.AppendRecord(nil, &record))
 			}
-			outcomes, version, err := client.Certify(t.Context(), certifier.EncodeRuns(run), appendDeadline, nil)
+			decision := certifyItem(t, client, sequencer.Item{Run: run}, appendDeadline)
+			outcomes, version, err := decision.Outcomes, decision.Version, decision.Err
 			for index, outcome := range outcomes {
 				if outcome.Status != certifier.StatusCommitted || outcome.Version > version || outcome.WritesDigest != [8]byte{byte(number), byte(number >> 8), byte(index)} {
 					t.Errorf("record %d of proposal %d got outcome %+v in an entry that ends at version %d", index, number, outcome, version)
@@ -95,59 +107,11 @@ func TestLargeProposalsShareNoEntry(t *testing.T) {
 			callers.Go(func() {
 				record := certifier.Record{Snapshot: 1, WriteKeys: []string{"key"}, Fields: codec.AppendField(nil, 2, make([]byte, 200<<10))}
 				record.ID.Hash[0] = number
-				outcomes, version, err := gateway.Certify(t.Context(), certifier.EncodeRuns(certifier.Run{Records: [][]byte{certifier.AppendRecord(nil, &record)}}), time.Time{}, nil)
-				if err != nil || outcomes[0].Version != version {
-					t.Errorf("proposal %d got outcomes %+v and error %v, expected the last version of its entry, %d", number, outcomes, err, version)
+				if decision := certifyItem(t, gateway, newItem(&record), time.Time{}); decision.Err != nil || decision.Outcomes[0].Version != decision.Version {
+					t.Errorf("proposal %d got %+v, expected the last version of its entry", number, decision)
 				}
 			})
 		}
 		callers.Wait()
 	})
-}
-
-func TestProposalFollowsItsPredecessors(t *testing.T) {
-	const timeout = 50 * time.Millisecond
-	type proposal struct {
-		sendDelay    time.Duration
-		predecessors []uint64
-	}
-	// Proposal i has ticket i+1.
-	for name, test := range map[string]struct {
-		proposals        []proposal
-		expectedVersions []uint64
-		isTimedOut       bool
-	}{
-		"earlier predecessor": {[]proposal{{0, nil}, {10 * time.Millisecond, []uint64{1}}}, []uint64{2, 3}, false},
-		"later predecessors":  {[]proposal{{0, []uint64{2, 3}}, {20 * time.Millisecond, nil}, {10 * time.Millisecond, nil}}, []uint64{4, 3, 2}, false},
-		"chain":               {[]proposal{{0, []uint64{2}}, {time.Millisecond, []uint64{3}}, {10 * time.Millisecond, nil}}, []uint64{4, 3, 2}, false},
-		"cycle":               {[]proposal{{0, []uint64{2}}, {10 * time.Millisecond, []uint64{1}}}, []uint64{3, 2}, false},
-		"absent predecessor":  {[]proposal{{0, []uint64{9}}, {10 * time.Millisecond, nil}}, []uint64{3, 2}, true},
-	} {
-		synctest.Test(t, func(t *testing.T) {
-			cluster, _ := startSoleVoter(t)
-			gateway := sequencer.NewClient(cluster.Environments[2])
-			t.Cleanup(gateway.Close)
-			if _, err := gateway.ReadVersion(t.Context()); err != nil {
-				t.Fatal(err)
-			}
-			var callers sync.WaitGroup
-			versions, startTime := make([]uint64, len(test.proposals)), time.Now()
-			for index, next := range test.proposals {
-				callers.Go(func() {
-					time.Sleep(next.sendDelay)
-					record := certifier.Record{Snapshot: 1, WriteKeys: []string{"key"}}
-					record.ID.Hash[0] = byte(index)
-					order := &sequencerpb.Order{Tickets: []uint64{uint64(index + 1)}, Predecessors: next.predecessors, TimeoutUs: uint32(timeout.Microseconds())}
-					outcomes, _, err := gateway.Certify(t.Context(), certifier.EncodeRuns(certifier.Run{Records: [][]byte{certifier.AppendRecord(nil, &record)}}), time.Time{}, order)
-					if err == nil {
-						versions[index] = outcomes[0].Version
-					}
-				})
-			}
-			callers.Wait()
-			if elapsed := time.Since(startTime); !slices.Equal(versions, test.expectedVersions) || (elapsed >= timeout) != test.isTimedOut {
-				t.Errorf("%s: got versions %v after %v, expected %v with isTimedOut %v", name, versions, elapsed, test.expectedVersions, test.isTimedOut)
-			}
-		})
-	}
 }

@@ -42,7 +42,7 @@ type Client struct {
 	leader      *leaderTracker
 	leaderClock leaderClock
 	tasks       *lifetime.Group
-	rounds      pacing.Queue[struct{}, keyspace.Version]
+	rounds      pacing.Queue[*sequencerpb.FolderRequest, roundResult]
 	// proposedBytes is charged each batch's size times the number of gateways.
 	proposedBytes     *semaphore.Weighted
 	isAwaitingSummary atomic.Bool
@@ -72,59 +72,12 @@ func NewClient(env environment.Environment) *Client {
 	tasks.StartPeriodic(time.Second, func(context.Context) { leader.getStallDuration() })
 	return &Client{
 		nodeID: env.NodeID, clock: env.Clock, leader: leader, tasks: tasks,
-		rounds: pacing.Queue[struct{}, keyspace.Version]{Slots: make(chan struct{}, maxRunningRounds), EarlyInterval: roundInterval / 4}, proposedBytes: semaphore.NewWeighted(maxProposedBytes),
+		rounds: pacing.Queue[*sequencerpb.FolderRequest, roundResult]{Slots: make(chan struct{}, maxRunningRounds), EarlyInterval: roundInterval / 4}, proposedBytes: semaphore.NewWeighted(maxProposedBytes),
 	}
 }
 
 // Close ends all calls.
 func (c *Client) Close() { c.tasks.Stop() }
-
-// Certify appends an encoded record batch to the log. It returns one outcome for each record, and
-// the version after the batch. No leader appends the batch after appendDeadline, unless that is the zero time.
-// No send of a record with StatusBlocked is in any log. order may be nil.
-func (c *Client) Certify(ctx context.Context, batch []byte, appendDeadline time.Time, order *sequencerpb.Order) ([]certifier.Outcome, keyspace.Version, error) {
-	weight := min(int64(len(batch))*int64(c.leader.getCallerCount()), maxProposedBytes)
-	if !c.proposedBytes.TryAcquire(weight) {
-		waitContext, cancel := context.WithTimeout(ctx, callTimeout)
-		defer cancel()
-		if c.proposedBytes.Acquire(waitContext, weight) != nil {
-			return nil, 0, c.ExplainQueueTimeout("earlier proposals are still waiting for the leader")
-		}
-	}
-	defer c.proposedBytes.Release(weight)
-	var summaryAfter keyspace.Version
-	startedAt, mayBeAppended := c.clock.ReadInstant(), false
-	// Every call in flight would get nearly the same summary, so one at a time carries it, or frequent read rounds.
-	needsSummary := len(order.GetPredecessors()) == 0 && !c.hasFrequentRounds() && !c.isAwaitingSummary.Swap(true)
-	if needsSummary {
-		defer c.isAwaitingSummary.Store(false)
-		summaryAfter = c.getSummaryAfter()
-	}
-	response, err := CallLeader(ctx, c, true, func(ctx context.Context, peer *transport.Peer) (*sequencerpb.ProposeResponse, error) {
-		response, err := c.sendBatch(ctx, peer, batch, summaryAfter, appendDeadline, order, mayBeAppended)
-		mayBeAppended = mayBeAppended || err != nil && isAmbiguousError(err)
-		return response, err
-	})
-	switch {
-	case err != nil:
-		return nil, 0, err
-	case response.RefusalTime != nil && mayBeAppended:
-		return nil, 0, ErrResendRefused
-	case response.RefusalTime != nil:
-		return nil, 0, ErrAppendRefused
-	}
-	if response.Position != nil {
-		if needsSummary {
-			c.applySummary(response.Position)
-		}
-		c.recordPosition(response.Position, startedAt)
-	}
-	outcomes := make([]certifier.Outcome, len(response.Outcomes))
-	for index, message := range response.Outcomes {
-		outcomes[index] = decodeOutcome(message)
-	}
-	return outcomes, response.Position.GetVersion(), nil
-}
 
 // ApplyCommand appends an idempotent command to the log, and returns the certifier's refusal if any.
 func (c *Client) ApplyCommand(ctx context.Context, command *certifierpb.Command) error {
@@ -225,7 +178,6 @@ func (c *Client) hasFrequentRounds() bool {
 
 func (c *Client) applySummary(position *sequencerpb.Position) {
 	if c.isCommitGateway() {
-		c.leader.view.SetHomePenalties(position.GetHomePenalties())
 		c.RecentWrites.ApplySummary(recency.Summary{
 			After: position.GetSummaryAfter(), Through: position.GetVersion(), LastGapEnd: position.GetLastGapEnd(),
 			Seed: recency.Seed(position.GetSummarySeed()), Entries: position.GetSummary(),
@@ -233,6 +185,7 @@ func (c *Client) applySummary(position *sequencerpb.Position) {
 	}
 }
 
+// recordPosition takes the start of the call, or the zero value if position does not confirm the leadership since then.
 func (c *Client) recordPosition(position *sequencerpb.Position, startedAt clock.Instant) {
 	c.leaderClock.addSample(position.GetLeaderTime())
 	c.leader.view.Observed.Observe(topology.CommitPosition{Version: position.GetVersion(), Term: position.GetCommitTerm(), LogIndex: position.GetCommitIndex()})

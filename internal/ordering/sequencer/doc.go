@@ -1,8 +1,10 @@
 // Package sequencer connects every node to the leader's log.
 //
 // Server runs on each voter. On the leader it stamps log time on proposals, appends them, and
-// returns the certifier's decisions; it also serves fresh versions and outcome lookups. Client runs
+// returns the certifier's decisions; it also serves fresh versions, leases and outcome lookups. Client runs
 // on every node, tracks the leader and retries across elections.
+//
+// A record leaves its gateway in propose.go. certify.go checks it at the leader, and entry.go takes it past the leases into an entry.
 //
 // Invariants:
 //   - A fresh version comes from a leader whose term a majority confirmed after the caller asked.

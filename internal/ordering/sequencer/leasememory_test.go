@@ -7,7 +7,7 @@ import (
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
-	"github.com/palisade-docs/quire/internal/ordering/rangelease"
+	"github.com/palisade-docs/quire/internal/ordering/lease"
 	"github.com/palisade-docs/quire/internal/ordering/sequencer/sequencerpb"
 )
 
@@ -15,7 +15,7 @@ const testLeaseTableBytes = 32 << 20
 
 func runWithLeaseTable(t *testing.T, test func(*testing.T, *leaseTable)) {
 	synctest.Test(t, func(t *testing.T) {
-		test(t, newLeaseTable(leaseMemoryDivisor*testLeaseTableBytes, func() keyspace.Version { return 1 }))
+		test(t, newLeaseTable(leaseMemoryDivisor*testLeaseTableBytes, func() keyspace.Version { return 1 }, func() {}))
 	})
 }
 
@@ -30,14 +30,14 @@ func newWritingRequest(id uint64, principal string, rangeCount int) *sequencerpb
 
 func TestLeasesOfAllPrincipalsShareOneMemoryLimit(t *testing.T) {
 	const principalCount = 40
-	for name, initialRangeCount := range map[string]int{"large leases": rangelease.MaxRangeCount, "extended leases": 1} {
+	for name, initialRangeCount := range map[string]int{"large leases": lease.MaxRangeCount, "extended leases": 1} {
 		t.Run(name, func(t *testing.T) {
 			runWithLeaseTable(t, func(t *testing.T, table *leaseTable) {
 				for range 2 { // The second iteration needs the memory that the first has released.
 					byteCount := 0
 					for id := uint64(1); id <= principalCount; id++ {
 						table.addRequest(newWritingRequest(id, fmt.Sprint(id), initialRangeCount))
-						if request := newWritingRequest(id, fmt.Sprint(id), rangelease.MaxRangeCount); table.addRequest(request) != nil {
+						if request := newWritingRequest(id, fmt.Sprint(id), lease.MaxRangeCount); table.addRequest(request) != nil {
 							byteCount += 2 * request.SizeVT()
 						}
 					}
@@ -47,7 +47,7 @@ func TestLeasesOfAllPrincipalsShareOneMemoryLimit(t *testing.T) {
 					if table.addRequest(newWritingRequest(principalCount+1, "beta", 1)) == nil {
 						t.Error("the table refused one range of another principal")
 					}
-					for id := range rangelease.ID(principalCount + 1) {
+					for id := range lease.ID(principalCount + 1) {
 						table.endLease(id + 1)
 					}
 				}
@@ -61,9 +61,9 @@ func TestLeaseMemoryLimitAppliesToEachPrincipal(t *testing.T) {
 		const requestCount = 100
 		var isAdded bool
 		for id := range uint64(requestCount) {
-			isAdded = table.addRequest(newWritingRequest(id+1, "acme", rangelease.MaxRangeCount)) != nil
+			isAdded = table.addRequest(newWritingRequest(id+1, "acme", lease.MaxRangeCount)) != nil
 		}
-		if isOtherAdded := table.addRequest(newWritingRequest(requestCount+1, "beta", rangelease.MaxRangeCount)) != nil; isAdded || !isOtherAdded {
+		if isOtherAdded := table.addRequest(newWritingRequest(requestCount+1, "beta", lease.MaxRangeCount)) != nil; isAdded || !isOtherAdded {
 			t.Errorf("isAdded is %t above the limit and %t for another principal", isAdded, isOtherAdded)
 		}
 	})
@@ -84,7 +84,7 @@ func TestBlockedRecordsLeaveRoomForTheLeaseOfATransaction(t *testing.T) {
 			id++
 		}
 		request := newWritingRequest(id, "acme", 1)
-		if request.Kind = uint32(rangelease.KindLong); table.addRequest(request) == nil {
+		if request.Kind = uint32(lease.KindLong); table.addRequest(request) == nil {
 			t.Errorf("the table refused a transaction after %d records of its principal", id-1)
 		}
 	})

@@ -7,7 +7,7 @@ import (
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
-	"github.com/palisade-docs/quire/internal/ordering/rangelease"
+	"github.com/palisade-docs/quire/internal/ordering/lease"
 	"github.com/palisade-docs/quire/internal/ordering/sequencer/sequencerpb"
 	"github.com/palisade-docs/quire/internal/rpc/transport"
 )
@@ -53,7 +53,7 @@ func (s *Server) serveLeaseRequest(ctx context.Context, request *sequencerpb.Lea
 	if !s.log.IsLeader() {
 		return nil, errcode.New(errcode.NotLeader, "this voter is not the leader")
 	}
-	id := rangelease.ID(request.Id)
+	id := lease.ID(request.Id)
 	if !request.IsRenewal && !s.leases.hasLease(id) {
 		// The release of a canceled request may have overtaken it.
 		defer func() {
@@ -64,7 +64,7 @@ func (s *Server) serveLeaseRequest(ctx context.Context, request *sequencerpb.Lea
 	}
 	wait := s.leases.addRequest(request)
 	response := &sequencerpb.LeaseResponse{IsRefused: wait == nil}
-	needsSnapshot := !request.IsRenewal && rangelease.Kind(request.Kind) != rangelease.KindRecord
+	needsSnapshot := !request.IsRenewal && lease.Kind(request.Kind) != lease.KindRecord
 	if needsSnapshot {
 		// Every version that this voter reports from now on is fresh for the call.
 		if _, err := s.readPosition(ctx, &sequencerpb.ReadPositionRequest{}); err != nil {
@@ -90,10 +90,10 @@ func (s *Server) serveLeaseRequest(ctx context.Context, request *sequencerpb.Lea
 	return response, s.checkVersions()
 }
 
-func decodeLeaseRequest(message *sequencerpb.LeaseRequest) rangelease.Request {
-	return rangelease.Request{
-		ID: rangelease.ID(message.Id), Kind: rangelease.Kind(message.Kind), IsGuarded: message.IsGuarded, Owner: strings.Clone(message.Principal),
+func decodeLeaseRequest(message *sequencerpb.LeaseRequest) lease.RangeRequest {
+	return lease.RangeRequest{
+		ID: lease.ID(message.Id), Kind: lease.Kind(message.Kind), IsGuarded: message.IsGuarded, Owner: strings.Clone(message.Principal),
 		Protected: topology.DecodeRangeSet(message.Protected), Writes: topology.DecodeRangeSet(message.Writes),
-		Term: min(time.Duration(message.TermMs)*time.Millisecond, rangelease.MaxTerm),
+		Term: min(time.Duration(message.TermMs)*time.Millisecond, lease.MaxTerm),
 	}
 }

@@ -5,11 +5,9 @@ import (
 	"slices"
 	"sync"
 	"time"
-	"unsafe"
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
-	"github.com/palisade-docs/quire/internal/ordering/certifier"
-	"github.com/palisade-docs/quire/internal/ordering/rangelease"
+	"github.com/palisade-docs/quire/internal/ordering/lease"
 	"github.com/palisade-docs/quire/internal/ordering/sequencer/sequencerpb"
 	"github.com/palisade-docs/quire/internal/rpc/admission"
 )
@@ -28,15 +26,16 @@ const (
 	advancePauseFactor = 7
 )
 
-// leaseTable drives the rangelease.Queue of a leader. On any other voter it is empty, or soon expires.
+// leaseTable drives the lease.RangeQueue and the lease.Folders of a leader. On any other voter it is empty, or soon expires.
 type leaseTable struct {
-	getVersion func() keyspace.Version
-	memory     admission.Queue
+	getVersion   func() keyspace.Version
+	requestEntry func()
+	memory       admission.Queue
 
 	// queueMutex guards the fields through isAdvanceDue.
 	queueMutex   sync.Mutex
-	queue        rangelease.Queue
-	waits        map[rangelease.ID]*leaseWait
+	queue        lease.RangeQueue
+	waits        map[lease.ID]*leaseWait
 	advanceTimer *time.Timer
 	// Until pauseEndTime, events only set isAdvanceDue.
 	pauseEndTime time.Time
@@ -44,11 +43,12 @@ type leaseTable struct {
 
 	// appendMutex guards the fields below. It is taken after queueMutex, and is never held during a scan of the queue.
 	appendMutex sync.Mutex
-	gate        rangelease.Gate
+	gate        lease.RangeGate
 	// admittedIDs are the leases of admitted records that the queue has not ended yet.
-	admittedIDs []rangelease.ID
-	// appends has a channel for each entry in flight, which is closed at its end.
-	appends []chan struct{}
+	admittedIDs []lease.ID
+	folders     folderLeases
+	// entries has the entries in flight, and last the open one.
+	entries []*entry
 	// lastHolderAppend is appendOrder.appended of the latest entry that has ended a lease, or nil.
 	lastHolderAppend chan struct{}
 }
@@ -65,8 +65,10 @@ type leaseWait struct {
 	group          uint64
 }
 
-func newLeaseTable(memoryBytes int64, getVersion func() keyspace.Version) *leaseTable {
-	t := &leaseTable{getVersion: getVersion, waits: map[rangelease.ID]*leaseWait{}}
+// newLeaseTable calls requestEntry when records are waiting for the next call of closeEntry.
+func newLeaseTable(memoryBytes int64, getVersion func() keyspace.Version, requestEntry func()) *leaseTable {
+	t := &leaseTable{getVersion: getVersion, requestEntry: requestEntry, waits: map[lease.ID]*leaseWait{}, entries: []*entry{newEntry(1)}}
+	t.folders.capacity = int(memoryBytes / leaseMemoryDivisor / folderLeaseBytes)
 	t.memory.Name, t.memory.Capacity = "range lease bytes", min(memoryBytes/leaseMemoryDivisor, maxLeaseTableBytes)
 	return t
 }
@@ -103,20 +105,20 @@ func (t *leaseTable) addRequest(message *sequencerpb.LeaseRequest) *leaseWait {
 }
 
 // getLeaseFlow separates the blocked records of a principal from its transactions, so that they leave room for those.
-func getLeaseFlow(request *rangelease.Request) admission.Flow {
-	if request.Kind == rangelease.KindRecord {
+func getLeaseFlow(request *lease.RangeRequest) admission.Flow {
+	if request.Kind == lease.KindRecord {
 		return admission.NewClassFlow(request.Owner, "records")
 	}
 	return admission.NewClassFlow(request.Owner, "transactions")
 }
 
-func (t *leaseTable) hasLease(id rangelease.ID) bool {
+func (t *leaseTable) hasLease(id lease.ID) bool {
 	t.lockQueue()
 	defer t.queueMutex.Unlock()
 	return t.waits[id] != nil
 }
 
-func (t *leaseTable) renewLease(id rangelease.ID) {
+func (t *leaseTable) renewLease(id lease.ID) {
 	t.lockQueue()
 	defer t.queueMutex.Unlock()
 	t.queue.RenewLease(id, time.Now())
@@ -124,7 +126,7 @@ func (t *leaseTable) renewLease(id rangelease.ID) {
 }
 
 // endLease only advances the queue for id 0.
-func (t *leaseTable) endLease(id rangelease.ID) {
+func (t *leaseTable) endLease(id lease.ID) {
 	t.lockQueue()
 	defer t.queueMutex.Unlock()
 	t.queue.EndLease(id, time.Now())
@@ -146,61 +148,15 @@ func (t *leaseTable) lockQueue() {
 	}
 }
 
-// beginAppend removes the blocked records from parts. The caller appends the others in order, and calls endAppend once they are applied or lost.
-func (t *leaseTable) beginAppend(parts []*entryPart) (order *appendOrder, endAppend func()) {
-	done := make(chan struct{})
-	t.appendMutex.Lock()
-	defer t.appendMutex.Unlock()
-	order, t.appends = &appendOrder{predecessor: t.lastHolderAppend}, append(t.appends, done)
-	previousCount := len(t.admittedIDs)
-	for _, part := range parts {
-		if t.gate.HasHolders() || len(part.order.GetLeaseIds()) > 0 {
-			t.removeBlockedRecords(part)
-		}
-	}
-	if len(t.admittedIDs) > previousCount {
-		order.appended = make(chan struct{})
-		if t.lastHolderAppend = order.appended; previousCount == 0 {
-			go func() {
-				t.lockQueue()
-				t.queueMutex.Unlock()
-			}()
-		}
-	}
-	return order, func() {
-		order.releaseSuccessors()
-		close(done)
-		t.appendMutex.Lock()
-		defer t.appendMutex.Unlock()
-		t.appends = slices.DeleteFunc(t.appends, func(other chan struct{}) bool { return other == done })
-	}
-}
-
-// removeBlockedRecords requires appendMutex.
-func (t *leaseTable) removeBlockedRecords(part *entryPart) {
-	part.body, part.blockedIndexes = certifier.FilterRecords(part.body, func(index int, record certifier.EncodedRecord) bool {
-		id, hasID := part.order.GetLeaseIds()[uint32(index)]
-		isAdmitted := t.gate.AdmitRecord(rangelease.ID(id), func(yield func(string) bool) {
-			if !part.isResend && (id != 0 || !hasID) {
-				record.VisitWriteKeys(func(key []byte) bool { return yield(unsafe.String(unsafe.SliceData(key), len(key))) })
-			}
-		})
-		if isAdmitted && id != 0 {
-			t.admittedIDs = append(t.admittedIDs, rangelease.ID(id))
-		}
-		return isAdmitted
-	})
-}
-
-// replaceGate returns the appends that the previous gate has admitted and that are still in flight.
-func (t *leaseTable) replaceGate(gate rangelease.Gate) (earlierAppends []chan struct{}) {
+// replaceGate returns the entries that the previous gate has admitted and that are still in flight.
+func (t *leaseTable) replaceGate(gate lease.RangeGate) (earlierEntries []*entry) {
 	t.appendMutex.Lock()
 	defer t.appendMutex.Unlock()
 	t.gate = gate
 	for _, id := range t.admittedIDs {
 		t.gate.RemoveHolder(id)
 	}
-	return slices.Clone(t.appends)
+	return slices.Clone(t.entries[:len(t.entries)-1])
 }
 
 // advanceQueue performs the effects of the preceding events. It requires queueMutex.
@@ -215,10 +171,10 @@ func (t *leaseTable) advanceQueue() {
 	}
 	effects := t.queue.Advance(startTime)
 	t.endWaits(effects.Ended)
-	if earlierAppends := t.replaceGate(t.queue.BuildGate()); len(effects.Granted) > 0 {
-		t.announceGrants(effects, earlierAppends)
+	if earlierEntries := t.replaceGate(t.queue.BuildGate()); len(effects.Granted) > 0 {
+		t.announceGrants(effects, earlierEntries)
 	}
-	t.isAdvanceDue, t.pauseEndTime = false, time.Now().Add(min(advancePauseFactor*time.Since(startTime), rangelease.RenewalInterval))
+	t.isAdvanceDue, t.pauseEndTime = false, time.Now().Add(min(advancePauseFactor*time.Since(startTime), lease.RenewalInterval))
 	t.scheduleAdvance(effects.NextExpiry)
 }
 
@@ -232,7 +188,7 @@ func (t *leaseTable) scheduleAdvance(dueTime time.Time) {
 	}
 }
 
-func (t *leaseTable) endWaits(ids []rangelease.ID) {
+func (t *leaseTable) endWaits(ids []lease.ID) {
 	for _, id := range ids {
 		t.appendMutex.Lock()
 		t.gate.RemoveHolder(id)
@@ -245,7 +201,7 @@ func (t *leaseTable) endWaits(ids []rangelease.ID) {
 	}
 }
 
-func (t *leaseTable) announceGrants(effects rangelease.Effects, earlierAppends []chan struct{}) {
+func (t *leaseTable) announceGrants(effects lease.RangeEffects, earlierEntries []*entry) {
 	group := rand.Uint64() | 1
 	getSharedVersion := sync.OnceValue(t.getVersion)
 	for _, id := range effects.Granted {
@@ -253,8 +209,8 @@ func (t *leaseTable) announceGrants(effects rangelease.Effects, earlierAppends [
 			t.waits[id].group = group
 		}
 		t.waits[id].waitForVersion = func() keyspace.Version {
-			for _, done := range earlierAppends {
-				<-done
+			for _, earlier := range earlierEntries {
+				<-earlier.done
 			}
 			return getSharedVersion()
 		}

@@ -28,8 +28,16 @@ const (
 
 // ReadRound is one request for a fresh version, shared by the callers that arrived before it began.
 type ReadRound struct {
-	round  *pacing.Round[struct{}, keyspace.Version]
+	round *pacing.Round[*sequencerpb.FolderRequest, roundResult]
+	// index is that of the caller's item, which is nil without a request for a folder.
+	index  int
 	leader *leaderTracker
+}
+
+type roundResult struct {
+	version keyspace.Version
+	// folders has an element for each item, or none if the leader has answered none.
+	folders []*sequencerpb.FolderAnswer
 }
 
 // ReadVersion returns a version that includes every commit acknowledged before the call.
@@ -39,29 +47,31 @@ func (c *Client) ReadVersion(ctx context.Context) (keyspace.Version, error) {
 	if _, hasDeadline := ctx.Deadline(); hasDeadline {
 		return c.BeginReadVersion().WaitForVersion(ctx)
 	}
-	round, index := c.rounds.AddItem(struct{}{}, 0)
+	round, index := c.rounds.AddItem(nil, 0)
 	if index == 0 {
 		c.rounds.RunRound(c.tasks.GetContext(), round, c.GetSpacing(c.getRoundInterval()), c.fetchVersion)
 	}
-	return ReadRound{round, c.leader}.WaitForVersion(ctx)
+	return ReadRound{round, index, c.leader}.WaitForVersion(ctx)
 }
 
 // ReadNextBlobGroupID returns an id above those of all blob groups that were created before the call.
 func (c *Client) ReadNextBlobGroupID(ctx context.Context) (uint64, error) {
-	position, err := CallLeader(ctx, c, false, c.readPosition)
+	position, err := c.readPosition(ctx, nil)
 	return position.GetNextBlobGroupId(), err
 }
 
 // ReadLogPosition returns a version and a log time that were the newest at a moment after the call began.
 func (c *Client) ReadLogPosition(ctx context.Context) (version keyspace.Version, logTimeMs uint64, err error) {
-	position, err := CallLeader(ctx, c, false, c.readPosition)
+	position, err := c.readPosition(ctx, nil)
 	return position.GetVersion(), position.GetLogTimeMs(), err
 }
 
 // BeginReadVersion is ReadVersion for a caller that has other work to do meanwhile.
-func (c *Client) BeginReadVersion() ReadRound {
-	round, _ := c.rounds.SubmitItem(c.tasks, struct{}{}, 0, c.GetSpacing(c.getRoundInterval()), c.fetchVersion)
-	return ReadRound{round, c.leader}
+func (c *Client) BeginReadVersion() ReadRound { return c.joinRound(nil) }
+
+func (c *Client) joinRound(request *sequencerpb.FolderRequest) ReadRound {
+	round, index := c.rounds.SubmitItem(c.tasks, request, 0, c.GetSpacing(c.getRoundInterval()), c.fetchVersion)
+	return ReadRound{round, index, c.leader}
 }
 
 // WaitForVersion returns the round's version.
@@ -70,40 +80,58 @@ func (r ReadRound) WaitForVersion(ctx context.Context) (keyspace.Version, error)
 		refusal := errcode.New(errcode.Unavailable, "waiting for a fresh snapshot: %v", ctx.Err())
 		return 0, r.leader.describeOutage(refusal)
 	}
-	return r.round.GetResult()
+	result, err := r.round.GetResult()
+	return result.version, err
 }
 
 func (c *Client) getRoundInterval() time.Duration {
 	return c.ScaleInterval(roundInterval, maxRoundsPerSecond)
 }
 
-func (c *Client) fetchVersion(ctx context.Context, _ []struct{}) (keyspace.Version, error) {
+func (c *Client) fetchVersion(ctx context.Context, items []*sequencerpb.FolderRequest) (result roundResult, err error) {
 	startedAt := c.clock.ReadInstant()
-	position, err := CallLeader(ctx, c, false, c.readPosition)
-	if err == nil {
-		c.applySummary(position)
-		c.recordPosition(position, startedAt)
+	requests := slices.DeleteFunc(slices.Clone(items), func(item *sequencerpb.FolderRequest) bool { return item == nil })
+	position, err := c.readPosition(ctx, requests)
+	if err != nil {
+		return result, err
 	}
-	return position.GetVersion(), err
+	c.applySummary(position)
+	c.recordPosition(position, startedAt)
+	if answers := position.Folders; len(answers) > 0 && len(answers) == len(requests) {
+		result.folders = make([]*sequencerpb.FolderAnswer, len(items))
+		for index, item := range items {
+			if item != nil {
+				result.folders[index], answers = answers[0], answers[1:]
+			}
+		}
+	}
+	result.version = position.Version
+	return result, nil
 }
 
-// readPosition asks the leader for its position and, at the same time, enough followers for their
+func (c *Client) readPosition(ctx context.Context, folders []*sequencerpb.FolderRequest) (*sequencerpb.Position, error) {
+	return CallLeader(ctx, c, false, func(ctx context.Context, leader *transport.Peer) (*sequencerpb.Position, error) {
+		return c.readConfirmedPosition(ctx, leader, folders)
+	})
+}
+
+// readConfirmedPosition asks the leader for its position and, at the same time, enough followers for their
 // leader and term. If a majority is still in the leader's term after the round began, no later
 // leader had committed anything before, which is what the leader's own heartbeat round would prove
 // one round trip later. Otherwise the leader runs that round.
-func (c *Client) readPosition(ctx context.Context, leader *transport.Peer) (*sequencerpb.Position, error) {
+func (c *Client) readConfirmedPosition(ctx context.Context, leader *transport.Peer, folders []*sequencerpb.FolderRequest) (*sequencerpb.Position, error) {
 	leaderID := leader.GetTarget().NodeID
 	if witnesses := c.chooseWitnesses(leaderID); len(witnesses) > 0 {
 		answers, startTime := make(chan witnessAnswer, len(witnesses)), time.Now()
 		for _, id := range witnesses {
 			c.tasks.Start(func(ctx context.Context) { answers <- c.askWitness(ctx, id, leaderID) })
 		}
-		position, err := readPositionMethod.Call(ctx, leader, &sequencerpb.ReadPositionRequest{SummaryAfter: c.getSummaryAfter(), IsUnconfirmed: true})
+		position, err := readPositionMethod.Call(ctx, leader, &sequencerpb.ReadPositionRequest{SummaryAfter: c.getSummaryAfter(), Folders: folders, IsUnconfirmed: true})
 		if err != nil || isConfirmed(position, leaderID, answers, minWitnessTimeout+2*time.Since(startTime)) {
 			return position, err
 		}
 	}
-	return readPositionMethod.Call(ctx, leader, &sequencerpb.ReadPositionRequest{SummaryAfter: c.getSummaryAfter()})
+	return readPositionMethod.Call(ctx, leader, &sequencerpb.ReadPositionRequest{SummaryAfter: c.getSummaryAfter(), Folders: folders})
 }
 
 // chooseWitnesses returns the fastest healthy followers that form a majority with the leader, or none if there are too few.

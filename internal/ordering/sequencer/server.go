@@ -7,7 +7,6 @@ import (
 
 	"github.com/palisade-docs/quire/internal/base/clock"
 	"github.com/palisade-docs/quire/internal/base/errcode"
-	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/lifetime"
 	"github.com/palisade-docs/quire/internal/base/tracing"
 	"github.com/palisade-docs/quire/internal/cluster/environment"
@@ -15,7 +14,7 @@ import (
 	"github.com/palisade-docs/quire/internal/ordering/certifier/certifierpb"
 	"github.com/palisade-docs/quire/internal/ordering/consensus"
 	"github.com/palisade-docs/quire/internal/ordering/feed"
-	"github.com/palisade-docs/quire/internal/ordering/rangelease"
+	"github.com/palisade-docs/quire/internal/ordering/lease"
 	"github.com/palisade-docs/quire/internal/ordering/sequencer/sequencerpb"
 	"github.com/palisade-docs/quire/internal/rpc/pacing"
 )
@@ -32,8 +31,7 @@ type Server struct {
 	checkVersions   func() error
 	tasks           *lifetime.Group
 	wallClock       clock.Clock
-	entries         pacing.Queue[*entryPart, keyspace.Version]
-	arrivals        arrivalOrder
+	entries         pacing.Queue[*proposal, struct{}]
 	leases          *leaseTable
 	// voters samples the wall clocks of the voters.
 	voters *leaderTracker
@@ -51,10 +49,12 @@ func NewServer(env environment.Environment, log *consensus.Node, machine *certif
 	s.wallClock, s.clockID, s.startTime = env.Clock, rand.Uint64(), time.Now()
 	s.voters = startLeaderTracker(env, s.tasks)
 	s.entries.MaxWeight = maxMergedEntryBytes
-	s.leases = newLeaseTable(env.GetMemoryBytes(), machine.GetVersion)
+	s.leases = newLeaseTable(env.GetMemoryBytes(), machine.GetVersion, func() { s.submitProposal(newProposal(nil)) })
 	requestLeaseMethod.Handle(env.Server, s.serveLeaseRequest)
-	releaseLeaseMethod.HandleInOrder(env.Server, func(request *sequencerpb.LeaseRequest) { s.leases.endLease(rangelease.ID(request.Id)) })
+	releaseLeaseMethod.HandleInOrder(env.Server, func(request *sequencerpb.LeaseRequest) { s.leases.endLease(lease.ID(request.Id)) })
+	awaitFolderMethod.Handle(env.Server, s.awaitFolder)
 	certifyMethod.Handle(env.Server, s.certify)
+	awaitRecordMethod.Handle(env.Server, s.certify)
 	commandMethod.Handle(env.Server, s.propose)
 	readPositionMethod.Handle(env.Server, s.readPosition)
 	lookupMethod.Handle(env.Server, s.lookupOutcome)
@@ -118,8 +118,9 @@ func (s *Server) readPosition(ctx context.Context, request *sequencerpb.ReadPosi
 	if err := s.checkVersions(); err != nil {
 		return nil, err
 	}
+	answers := s.leases.requestFolders(request.Folders)
 	position := s.buildPosition(s.machine.GetVersion(), request.SummaryAfter)
-	position.Term, position.Voters = status.Term, status.Voters
+	position.Term, position.Voters, position.Folders = status.Term, status.Voters, answers
 	position.NextBlobGroupId = s.machine.GetMap().GetNextBlobGroupId()
 	return position, nil
 }
@@ -131,9 +132,6 @@ func (s *Server) buildPosition(version, summaryAfter uint64) *sequencerpb.Positi
 	position.RestoreFenceEpoch = s.machine.GetMap().GetRestoreFenceEpoch()
 	position.QuotaVersion = marks.QuotaVersion
 	position.SummarySeed = uint64(s.feed.SummarySeed)
-	if summaryAfter != 0 {
-		position.HomePenalties = s.voters.view.GetState().HomePenalties
-	}
 	if summaryAfter != 0 && summaryAfter < version {
 		position.Summary, position.SummaryAfter = s.feed.SummarizeWrites(summaryAfter, version)
 	}

@@ -11,6 +11,8 @@ import (
 
 var (
 	certifyMethod      = transport.NewMethod[sequencerpb.ProposeRequest, sequencerpb.ProposeResponse]("sequencer.Certify", transport.LaneCommit)
+	awaitRecordMethod  = transport.NewMethod[sequencerpb.ProposeRequest, sequencerpb.ProposeResponse]("sequencer.AwaitRecord", transport.LaneCommit).AsLongPoll()
+	awaitFolderMethod  = transport.NewMethod[sequencerpb.FolderRequest, sequencerpb.Position]("sequencer.AwaitFolder", transport.LaneCommit).AsLongPoll()
 	commandMethod      = transport.NewMethod[sequencerpb.ProposeRequest, sequencerpb.ProposeResponse]("sequencer.Command", transport.LaneCommit)
 	readPositionMethod = transport.NewMethod[sequencerpb.ReadPositionRequest, sequencerpb.Position]("sequencer.ReadPosition", transport.LaneCommit)
 	lookupMethod       = transport.NewMethod[sequencerpb.LookupRequest, sequencerpb.Outcome]("sequencer.Lookup", transport.LaneCommit)

@@ -1,6 +1,8 @@
 package api
 
 import (
+	"time"
+
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 
 	"github.com/palisade-docs/quire/internal/rpc/transport"
@@ -9,6 +11,9 @@ import (
 // MaxSmallCommitBytes is the largest encoded request for Commit. Larger ones use CommitBulk, so
 // that they do not delay small commits on the same connection.
 const MaxSmallCommitBytes = 256 << 10
+
+// MaxTurnWait bounds the wait of one repeatable call for a turn.
+const MaxTurnWait = 2 * time.Second
 
 const (
 	storeService   = "quire.v1.StoreService/"

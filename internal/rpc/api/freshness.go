@@ -7,9 +7,6 @@ import (
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
-// A replica answers at the version that it has applied while a gateway takes a fresh snapshot. The answer is
-// fresh if nothing that it covers was written between the two. See journal/parallel-snapshots.md.
-
 // MaxResolvedKeyCount bounds ResolveVersionsRequest.keys.
 const MaxResolvedKeyCount = 16384
 
@@ -35,16 +32,4 @@ func GetFirstKey(request *quirev1.ReadRequest) string {
 	default:
 		return ""
 	}
-}
-
-// Freshness states that the folders of a read did not change from EquivalentVersion through Snapshot, which is fresh.
-type Freshness struct{ Snapshot, EquivalentVersion keyspace.Version }
-
-// ConfirmResponse reports whether response has the results of a fresh snapshot, and then sets that snapshot.
-func (f Freshness) ConfirmResponse(response *quirev1.ReadResponse) bool {
-	if f.Snapshot == 0 || response.Snapshot < f.EquivalentVersion {
-		return false
-	}
-	response.Snapshot, response.MayBeStale = max(response.Snapshot, f.Snapshot), false
-	return true
 }

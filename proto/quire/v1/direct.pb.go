@@ -141,7 +141,7 @@ func (x *LocateShardsResponse) GetPacked() *PackedLocations {
 type PackedLocations struct {
 	state     protoimpl.MessageState     `protogen:"open.v1"`
 	Segments  []*PackedLocations_Segment `protobuf:"bytes,1,rep,name=segments,proto3" json:"segments,omitempty"`
-	Shards    []*PackedLocations_Shard   `protobuf:"bytes,2,rep,name=shards,proto3" json:"shards,omitempty"`
+	Shards    []*PackedLocations_Shard   `protobuf:"bytes,4,rep,name=shards,proto3" json:"shards,omitempty"`
 	Addresses []string                   `protobuf:"bytes,3,rep,name=addresses,proto3" json:"addresses,omitempty"`
 	// For each address, the id of the gateway that reads from it in the largest batches, or 0.
 	ReadOwnerIds  []uint64 `protobuf:"varint,10,rep,packed,name=read_owner_ids,json=readOwnerIds,proto3" json:"read_owner_ids,omitempty"`
@@ -311,10 +311,8 @@ type ResolveVersionsResponse struct {
 	Snapshot uint64                 `protobuf:"varint,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	// For each key, a version from which through snapshot nothing changed in its folder or below.
 	EquivalentVersions []uint64 `protobuf:"varint,2,rep,packed,name=equivalent_versions,json=equivalentVersions,proto3" json:"equivalent_versions,omitempty"`
-	// A routing hint for the Go client: the replicas that should be the homes of fewer folders.
-	HomePenalties []uint64 `protobuf:"varint,3,rep,packed,name=home_penalties,json=homePenalties,proto3" json:"home_penalties,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ResolveVersionsResponse) Reset() {
@@ -357,13 +355,6 @@ func (x *ResolveVersionsResponse) GetSnapshot() uint64 {
 func (x *ResolveVersionsResponse) GetEquivalentVersions() []uint64 {
 	if x != nil {
 		return x.EquivalentVersions
-	}
-	return nil
-}
-
-func (x *ResolveVersionsResponse) GetHomePenalties() []uint64 {
-	if x != nil {
-		return x.HomePenalties
 	}
 	return nil
 }
@@ -484,10 +475,10 @@ const file_proto_quire_v1_direct_proto_rawDesc = "" +
 	"\x11known_segment_ids\x18\x03 \x03(\x06R\x0fknownSegmentIds\"z\n" +
 	"\x14LocateShardsResponse\x12/\n" +
 	"\x06shards\x18\x01 \x03(\v2\x17.quire.v1.ShardLocationR\x06shards\x121\n" +
-	"\x06packed\x18\x02 \x01(\v2\x19.quire.v1.PackedLocationsR\x06packed\"\xc4\x02\n" +
+	"\x06packed\x18\x02 \x01(\v2\x19.quire.v1.PackedLocationsR\x06packed\"\xca\x02\n" +
 	"\x0fPackedLocations\x12=\n" +
 	"\bsegments\x18\x01 \x03(\v2!.quire.v1.PackedLocations.SegmentR\bsegments\x127\n" +
-	"\x06shards\x18\x02 \x03(\v2\x1f.quire.v1.PackedLocations.ShardR\x06shards\x12\x1c\n" +
+	"\x06shards\x18\x04 \x03(\v2\x1f.quire.v1.PackedLocations.ShardR\x06shards\x12\x1c\n" +
 	"\taddresses\x18\x03 \x03(\tR\taddresses\x12$\n" +
 	"\x0eread_owner_ids\x18\n" +
 	" \x03(\x04R\freadOwnerIds\x1a3\n" +
@@ -496,16 +487,15 @@ const file_proto_quire_v1_direct_proto_rawDesc = "" +
 	"\astripes\x18\x02 \x01(\fR\astripes\x1a@\n" +
 	"\x05Shard\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12'\n" +
-	"\x0faddress_indexes\x18\x02 \x03(\rR\x0eaddressIndexes\"?\n" +
+	"\x0faddress_indexes\x18\x02 \x03(\rR\x0eaddressIndexesJ\x04\b\x02\x10\x03\"?\n" +
 	"\rShardLocation\x12\x10\n" +
 	"\x03end\x18\x01 \x01(\fR\x03end\x12\x1c\n" +
 	"\taddresses\x18\x02 \x03(\tR\taddresses\",\n" +
 	"\x16ResolveVersionsRequest\x12\x12\n" +
-	"\x04keys\x18\x01 \x03(\tR\x04keys\"\x8d\x01\n" +
+	"\x04keys\x18\x01 \x03(\tR\x04keys\"l\n" +
 	"\x17ResolveVersionsResponse\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x12/\n" +
-	"\x13equivalent_versions\x18\x02 \x03(\x04R\x12equivalentVersions\x12%\n" +
-	"\x0ehome_penalties\x18\x03 \x03(\x04R\rhomePenalties2\xba\x01\n" +
+	"\x13equivalent_versions\x18\x02 \x03(\x04R\x12equivalentVersionsJ\x04\b\x03\x10\x042\xba\x01\n" +
 	"\x11DirectReadService\x12M\n" +
 	"\fLocateShards\x12\x1d.quire.v1.LocateShardsRequest\x1a\x1e.quire.v1.LocateShardsResponse\x12V\n" +
 	"\x0fResolveVersions\x12 .quire.v1.ResolveVersionsRequest\x1a!.quire.v1.ResolveVersionsResponseB7Z5github.com/palisade-docs/quire/proto/quire/v1;quirev1b\x06proto3"

@@ -267,8 +267,7 @@ type ReadRequest struct {
 	TurnHoldMs uint32 `protobuf:"varint,4,opt,name=turn_hold_ms,json=turnHoldMs,proto3" json:"turn_hold_ms,omitempty"`
 	// From a response with turn_pending.
 	TurnTicket uint64 `protobuf:"fixed64,5,opt,name=turn_ticket,json=turnTicket,proto3" json:"turn_ticket,omitempty"`
-	// If set, a read that gets a turn may use any snapshot from this version on, which saves a round
-	// trip. A commit validates such reads. A caller that commits nothing must use ConfirmSnapshot.
+	// Has no effect.
 	MinSnapshot uint64 `protobuf:"varint,6,opt,name=min_snapshot,json=minSnapshot,proto3" json:"min_snapshot,omitempty"`
 	// The transaction has had a conflict on the folder. Its turn comes first.
 	TurnRetry bool `protobuf:"varint,7,opt,name=turn_retry,json=turnRetry,proto3" json:"turn_retry,omitempty"`
@@ -565,12 +564,10 @@ type ReadResponse struct {
 	// Nothing was read, because the queue is long or the turn has not begun within 100 ms. Repeat the
 	// request at once with turn_ticket, which keeps its position in the queue.
 	TurnPending bool `protobuf:"varint,5,opt,name=turn_pending,json=turnPending,proto3" json:"turn_pending,omitempty"`
-	// The snapshot was chosen under min_snapshot.
+	// Never set.
 	MayBeStale bool `protobuf:"varint,6,opt,name=may_be_stale,json=mayBeStale,proto3" json:"may_be_stale,omitempty"`
 	// Why nothing was read: the turn would come too late for timeout_ms, through any node.
 	TurnRefusal string `protobuf:"bytes,7,opt,name=turn_refusal,json=turnRefusal,proto3" json:"turn_refusal,omitempty"`
-	// Another node holds the folder's turns. A client that chose this one by LocateShards should call it again.
-	IsForwarded bool `protobuf:"varint,8,opt,name=is_forwarded,json=isForwarded,proto3" json:"is_forwarded,omitempty"`
 	// As in CommitResponse.
 	IsNodeSlow    bool   `protobuf:"varint,9,opt,name=is_node_slow,json=isNodeSlow,proto3" json:"is_node_slow,omitempty"`
 	PrimaryNodeId uint64 `protobuf:"varint,10,opt,name=primary_node_id,json=primaryNodeId,proto3" json:"primary_node_id,omitempty"`
@@ -661,13 +658,6 @@ func (x *ReadResponse) GetTurnRefusal() string {
 		return x.TurnRefusal
 	}
 	return ""
-}
-
-func (x *ReadResponse) GetIsForwarded() bool {
-	if x != nil {
-		return x.IsForwarded
-	}
-	return false
 }
 
 func (x *ReadResponse) GetIsNodeSlow() bool {
@@ -2968,7 +2958,10 @@ type EndTurnRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Ticket uint64                 `protobuf:"fixed64,1,opt,name=ticket,proto3" json:"ticket,omitempty"`
 	// The transaction gave up, so the turn says nothing about whether the folder is only read.
-	IsAbandoned   bool `protobuf:"varint,2,opt,name=is_abandoned,json=isAbandoned,proto3" json:"is_abandoned,omitempty"`
+	IsAbandoned bool `protobuf:"varint,2,opt,name=is_abandoned,json=isAbandoned,proto3" json:"is_abandoned,omitempty"`
+	// Instead of ticket: the folder and the turn_id of a Read that has not returned one.
+	Name          string `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	TurnId        uint32 `protobuf:"fixed32,4,opt,name=turn_id,json=turnId,proto3" json:"turn_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3015,6 +3008,20 @@ func (x *EndTurnRequest) GetIsAbandoned() bool {
 		return x.IsAbandoned
 	}
 	return false
+}
+
+func (x *EndTurnRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *EndTurnRequest) GetTurnId() uint32 {
+	if x != nil {
+		return x.TurnId
+	}
+	return 0
 }
 
 type EndTurnResponse struct {
@@ -6325,7 +6332,7 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12\x16\n" +
 	"\x06packed\x18\n" +
 	" \x01(\bR\x06packedJ\x04\b\x05\x10\x06J\x04\b\t\x10\n" +
-	"\"\xe7\x03\n" +
+	"\"\xca\x03\n" +
 	"\fReadResponse\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x12'\n" +
 	"\x04gets\x18\x02 \x03(\v2\x13.quire.v1.GetResultR\x04gets\x12*\n" +
@@ -6335,8 +6342,7 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\fturn_pending\x18\x05 \x01(\bR\vturnPending\x12 \n" +
 	"\fmay_be_stale\x18\x06 \x01(\bR\n" +
 	"mayBeStale\x12!\n" +
-	"\fturn_refusal\x18\a \x01(\tR\vturnRefusal\x12!\n" +
-	"\fis_forwarded\x18\b \x01(\bR\visForwarded\x12 \n" +
+	"\fturn_refusal\x18\a \x01(\tR\vturnRefusal\x12 \n" +
 	"\fis_node_slow\x18\t \x01(\bR\n" +
 	"isNodeSlow\x12&\n" +
 	"\x0fprimary_node_id\x18\n" +
@@ -6344,7 +6350,7 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\x0eread_window_ms\x18\x0f \x01(\x04R\freadWindowMs\x12)\n" +
 	"\x10history_snapshot\x18Q \x01(\x04R\x0fhistorySnapshot\x12\x1f\n" +
 	"\vread_ticket\x18R \x01(\fR\n" +
-	"readTicket\"M\n" +
+	"readTicketJ\x04\b\b\x10\t\"M\n" +
 	"\tGetResult\x12,\n" +
 	"\x06object\x18\x01 \x01(\v2\x14.quire.v1.ObjectInfoR\x06object\x12\x12\n" +
 	"\x04body\x18\x02 \x01(\fR\x04body\"\xf9\x01\n" +
@@ -6536,10 +6542,12 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\x04keys\x18\x02 \x03(\tR\x04keys\x12'\n" +
 	"\x0fignores_restore\x18F \x01(\bR\x0eignoresRestore\"5\n" +
 	"\x17ConfirmSnapshotResponse\x12\x1a\n" +
-	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\"K\n" +
+	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\"x\n" +
 	"\x0eEndTurnRequest\x12\x16\n" +
 	"\x06ticket\x18\x01 \x01(\x06R\x06ticket\x12!\n" +
-	"\fis_abandoned\x18\x02 \x01(\bR\visAbandoned\"\x11\n" +
+	"\fis_abandoned\x18\x02 \x01(\bR\visAbandoned\x12\x12\n" +
+	"\x04name\x18\x03 \x01(\tR\x04name\x12\x17\n" +
+	"\aturn_id\x18\x04 \x01(\aR\x06turnId\"\x11\n" +
 	"\x0fEndTurnResponse\"#\n" +
 	"\x11GetOutcomeRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\"A\n" +

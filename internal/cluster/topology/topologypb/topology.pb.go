@@ -2941,8 +2941,6 @@ type NodeReport struct {
 	// A write of index files has failed recently.
 	IsIndexUnwritable bool         `protobuf:"varint,261,opt,name=is_index_unwritable,json=isIndexUnwritable,proto3" json:"is_index_unwritable,omitempty"`
 	Signals           *NodeSignals `protobuf:"bytes,40,opt,name=signals,proto3" json:"signals,omitempty"`
-	// The calls of the node's gateway since its previous report.
-	HomeLatencies []*HomeLatency `protobuf:"bytes,41,rep,name=home_latencies,json=homeLatencies,proto3" json:"home_latencies,omitempty"`
 	// Why data that a forced recovery retained may be unreadable after the node's rewind. Each is a clause.
 	RewindProblems []string `protobuf:"bytes,90,rep,name=rewind_problems,json=rewindProblems,proto3" json:"rewind_problems,omitempty"`
 	// The held ranges whose retained journal entries the node is still copying.
@@ -3268,13 +3266,6 @@ func (x *NodeReport) GetIsIndexUnwritable() bool {
 func (x *NodeReport) GetSignals() *NodeSignals {
 	if x != nil {
 		return x.Signals
-	}
-	return nil
-}
-
-func (x *NodeReport) GetHomeLatencies() []*HomeLatency {
-	if x != nil {
-		return x.HomeLatencies
 	}
 	return nil
 }
@@ -3935,67 +3926,6 @@ func (x *StripePiece) GetByteCount() uint64 {
 	return 0
 }
 
-// The registrations of commits at one home.
-type HomeLatency struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	NodeId        uint64                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
-	CallCount     uint64                 `protobuf:"varint,2,opt,name=call_count,json=callCount,proto3" json:"call_count,omitempty"`
-	TotalUs       uint64                 `protobuf:"varint,3,opt,name=total_us,json=totalUs,proto3" json:"total_us,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *HomeLatency) Reset() {
-	*x = HomeLatency{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[35]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *HomeLatency) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*HomeLatency) ProtoMessage() {}
-
-func (x *HomeLatency) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[35]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use HomeLatency.ProtoReflect.Descriptor instead.
-func (*HomeLatency) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{35}
-}
-
-func (x *HomeLatency) GetNodeId() uint64 {
-	if x != nil {
-		return x.NodeId
-	}
-	return 0
-}
-
-func (x *HomeLatency) GetCallCount() uint64 {
-	if x != nil {
-		return x.CallCount
-	}
-	return 0
-}
-
-func (x *HomeLatency) GetTotalUs() uint64 {
-	if x != nil {
-		return x.TotalUs
-	}
-	return 0
-}
-
 var File_internal_cluster_topology_topologypb_topology_proto protoreflect.FileDescriptor
 
 const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
@@ -4274,7 +4204,7 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1b\n" +
 	"\tmap_epoch\x18\x02 \x01(\x04R\bmapEpoch\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x1b\n" +
-	"\tlog_index\x18\x04 \x01(\x04R\blogIndex\"\xfc\x15\n" +
+	"\tlog_index\x18\x04 \x01(\x04R\blogIndex\"\xb5\x15\n" +
 	"\n" +
 	"NodeReport\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x1b\n" +
@@ -4318,8 +4248,7 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\x10index_partitions\x18\x14 \x03(\v2-.quire.internal.topology.IndexPartitionReportR\x0findexPartitions\x12+\n" +
 	"\x11index_limit_bytes\x18\x84\x02 \x01(\x03R\x0findexLimitBytes\x12/\n" +
 	"\x13is_index_unwritable\x18\x85\x02 \x01(\bR\x11isIndexUnwritable\x12>\n" +
-	"\asignals\x18( \x01(\v2$.quire.internal.topology.NodeSignalsR\asignals\x12K\n" +
-	"\x0ehome_latencies\x18) \x03(\v2$.quire.internal.topology.HomeLatencyR\rhomeLatencies\x12'\n" +
+	"\asignals\x18( \x01(\v2$.quire.internal.topology.NodeSignalsR\asignals\x12'\n" +
 	"\x0frewind_problems\x18Z \x03(\tR\x0erewindProblems\x12O\n" +
 	"\x12journal_gap_ranges\x18[ \x03(\v2!.quire.internal.topology.KeyRangeR\x10journalGapRanges\x12I\n" +
 	"\x0elacking_ranges\x18\xa2\x02 \x03(\v2!.quire.internal.topology.KeyRangeR\rlackingRanges\x12O\n" +
@@ -4342,7 +4271,7 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\x17settled_recovery_digest\x18\x8d\x01 \x01(\x06R\x15settledRecoveryDigest\x1a=\n" +
 	"\x0fGroupBytesEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\xfa\x01\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b)\x10*\"\xfa\x01\n" +
 	"\vNodeSignals\x12C\n" +
 	"\vround_trips\x18\x01 \x03(\v2\".quire.internal.topology.RoundTripR\n" +
 	"roundTrips\x12&\n" +
@@ -4386,12 +4315,7 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\vStripePiece\x12\x10\n" +
 	"\x03end\x18\x01 \x01(\fR\x03end\x12\x1d\n" +
 	"\n" +
-	"byte_count\x18\x02 \x01(\x04R\tbyteCount\"`\n" +
-	"\vHomeLatency\x12\x17\n" +
-	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x1d\n" +
-	"\n" +
-	"call_count\x18\x02 \x01(\x04R\tcallCount\x12\x19\n" +
-	"\btotal_us\x18\x03 \x01(\x04R\atotalUs*\xd7\x01\n" +
+	"byte_count\x18\x02 \x01(\x04R\tbyteCount*\xd7\x01\n" +
 	"\rIndexObstacle\x12\x1e\n" +
 	"\x1aINDEX_OBSTACLE_UNSPECIFIED\x10\x00\x12\x19\n" +
 	"\x15INDEX_OBSTACLE_MEMORY\x10\x01\x12\x19\n" +
@@ -4414,7 +4338,7 @@ func file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP() []by
 }
 
 var file_internal_cluster_topology_topologypb_topology_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_cluster_topology_topologypb_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_internal_cluster_topology_topologypb_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_internal_cluster_topology_topologypb_topology_proto_goTypes = []any{
 	(IndexObstacle)(0),           // 0: quire.internal.topology.IndexObstacle
 	(AccessToken_State)(0),       // 1: quire.internal.topology.AccessToken.State
@@ -4453,8 +4377,7 @@ var file_internal_cluster_topology_topologypb_topology_proto_goTypes = []any{
 	(*ShardReport)(nil),          // 34: quire.internal.topology.ShardReport
 	(*StripeReport)(nil),         // 35: quire.internal.topology.StripeReport
 	(*StripePiece)(nil),          // 36: quire.internal.topology.StripePiece
-	(*HomeLatency)(nil),          // 37: quire.internal.topology.HomeLatency
-	nil,                          // 38: quire.internal.topology.NodeReport.GroupBytesEntry
+	nil,                          // 37: quire.internal.topology.NodeReport.GroupBytesEntry
 }
 var file_internal_cluster_topology_topologypb_topology_proto_depIdxs = []int32{
 	17, // 0: quire.internal.topology.ClusterMap.settings:type_name -> quire.internal.topology.Settings
@@ -4495,21 +4418,20 @@ var file_internal_cluster_topology_topologypb_topology_proto_depIdxs = []int32{
 	33, // 35: quire.internal.topology.NodeReport.shards:type_name -> quire.internal.topology.ShardReports
 	31, // 36: quire.internal.topology.NodeReport.index_partitions:type_name -> quire.internal.topology.IndexPartitionReport
 	29, // 37: quire.internal.topology.NodeReport.signals:type_name -> quire.internal.topology.NodeSignals
-	37, // 38: quire.internal.topology.NodeReport.home_latencies:type_name -> quire.internal.topology.HomeLatency
-	2,  // 39: quire.internal.topology.NodeReport.journal_gap_ranges:type_name -> quire.internal.topology.KeyRange
-	2,  // 40: quire.internal.topology.NodeReport.lacking_ranges:type_name -> quire.internal.topology.KeyRange
-	2,  // 41: quire.internal.topology.NodeReport.unreadable_ranges:type_name -> quire.internal.topology.KeyRange
-	38, // 42: quire.internal.topology.NodeReport.group_bytes:type_name -> quire.internal.topology.NodeReport.GroupBytesEntry
-	30, // 43: quire.internal.topology.NodeSignals.round_trips:type_name -> quire.internal.topology.RoundTrip
-	0,  // 44: quire.internal.topology.IndexPartitionReport.obstacle:type_name -> quire.internal.topology.IndexObstacle
-	34, // 45: quire.internal.topology.ShardReports.reports:type_name -> quire.internal.topology.ShardReport
-	35, // 46: quire.internal.topology.ShardReports.stripes:type_name -> quire.internal.topology.StripeReport
-	36, // 47: quire.internal.topology.StripeReport.pieces:type_name -> quire.internal.topology.StripePiece
-	48, // [48:48] is the sub-list for method output_type
-	48, // [48:48] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	2,  // 38: quire.internal.topology.NodeReport.journal_gap_ranges:type_name -> quire.internal.topology.KeyRange
+	2,  // 39: quire.internal.topology.NodeReport.lacking_ranges:type_name -> quire.internal.topology.KeyRange
+	2,  // 40: quire.internal.topology.NodeReport.unreadable_ranges:type_name -> quire.internal.topology.KeyRange
+	37, // 41: quire.internal.topology.NodeReport.group_bytes:type_name -> quire.internal.topology.NodeReport.GroupBytesEntry
+	30, // 42: quire.internal.topology.NodeSignals.round_trips:type_name -> quire.internal.topology.RoundTrip
+	0,  // 43: quire.internal.topology.IndexPartitionReport.obstacle:type_name -> quire.internal.topology.IndexObstacle
+	34, // 44: quire.internal.topology.ShardReports.reports:type_name -> quire.internal.topology.ShardReport
+	35, // 45: quire.internal.topology.ShardReports.stripes:type_name -> quire.internal.topology.StripeReport
+	36, // 46: quire.internal.topology.StripeReport.pieces:type_name -> quire.internal.topology.StripePiece
+	47, // [47:47] is the sub-list for method output_type
+	47, // [47:47] is the sub-list for method input_type
+	47, // [47:47] is the sub-list for extension type_name
+	47, // [47:47] is the sub-list for extension extendee
+	0,  // [0:47] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_topology_topologypb_topology_proto_init() }
@@ -4531,7 +4453,7 @@ func file_internal_cluster_topology_topologypb_topology_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_topology_topologypb_topology_proto_rawDesc), len(file_internal_cluster_topology_topologypb_topology_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   37,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

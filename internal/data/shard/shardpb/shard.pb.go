@@ -109,8 +109,10 @@ type GetRequest struct {
 	// The fields of a shard.HistoryScope.
 	HistorySnapshot uint64 `protobuf:"varint,10,opt,name=history_snapshot,json=historySnapshot,proto3" json:"history_snapshot,omitempty"`
 	PurgeVersion    uint64 `protobuf:"varint,11,opt,name=purge_version,json=purgeVersion,proto3" json:"purge_version,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// A replica that has not applied version answers at once, at the version that it has.
+	AllowsOlderVersion bool `protobuf:"varint,12,opt,name=allows_older_version,json=allowsOlderVersion,proto3" json:"allows_older_version,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *GetRequest) Reset() {
@@ -171,10 +173,19 @@ func (x *GetRequest) GetPurgeVersion() uint64 {
 	return 0
 }
 
+func (x *GetRequest) GetAllowsOlderVersion() bool {
+	if x != nil {
+		return x.AllowsOlderVersion
+	}
+	return false
+}
+
 type GetResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Packed entries without keys, for a non-empty prefix of the request's keys.
-	Entries       []byte `protobuf:"bytes,1,opt,name=entries,proto3" json:"entries,omitempty"`
+	Entries []byte `protobuf:"bytes,1,opt,name=entries,proto3" json:"entries,omitempty"`
+	// The version of entries if it is below that of the request, and otherwise 0.
+	OlderVersion  uint64 `protobuf:"varint,2,opt,name=older_version,json=olderVersion,proto3" json:"older_version,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -214,6 +225,13 @@ func (x *GetResponse) GetEntries() []byte {
 		return x.Entries
 	}
 	return nil
+}
+
+func (x *GetResponse) GetOlderVersion() uint64 {
+	if x != nil {
+		return x.OlderVersion
+	}
+	return 0
 }
 
 type ListRequest struct {
@@ -1625,16 +1643,18 @@ const file_internal_data_shard_shardpb_shard_proto_rawDesc = "" +
 	"\n" +
 	"retentions\x18\x04 \x01(\v2\x1f.quire.internal.retention.TableR\n" +
 	"retentions\x12)\n" +
-	"\x10lacks_retentions\x18\x05 \x01(\bR\x0flacksRetentions\"\x8a\x01\n" +
+	"\x10lacks_retentions\x18\x05 \x01(\bR\x0flacksRetentions\"\xbc\x01\n" +
 	"\n" +
 	"GetRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x12\n" +
 	"\x04keys\x18\x02 \x03(\tR\x04keys\x12)\n" +
 	"\x10history_snapshot\x18\n" +
 	" \x01(\x04R\x0fhistorySnapshot\x12#\n" +
-	"\rpurge_version\x18\v \x01(\x04R\fpurgeVersion\"'\n" +
+	"\rpurge_version\x18\v \x01(\x04R\fpurgeVersion\x120\n" +
+	"\x14allows_older_version\x18\f \x01(\bR\x12allowsOlderVersion\"L\n" +
 	"\vGetResponse\x12\x18\n" +
-	"\aentries\x18\x01 \x01(\fR\aentries\"\xf9\x02\n" +
+	"\aentries\x18\x01 \x01(\fR\aentries\x12#\n" +
+	"\rolder_version\x18\x02 \x01(\x04R\folderVersion\"\xf9\x02\n" +
 	"\vListRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +

@@ -67,6 +67,7 @@ func (m *GetRequest) CloneVT() *GetRequest {
 	r.Version = m.Version
 	r.HistorySnapshot = m.HistorySnapshot
 	r.PurgeVersion = m.PurgeVersion
+	r.AllowsOlderVersion = m.AllowsOlderVersion
 	if rhs := m.Keys; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -88,6 +89,7 @@ func (m *GetResponse) CloneVT() *GetResponse {
 		return (*GetResponse)(nil)
 	}
 	r := new(GetResponse)
+	r.OlderVersion = m.OlderVersion
 	if rhs := m.Entries; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -799,6 +801,16 @@ func (m *GetRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AllowsOlderVersion {
+		i--
+		if m.AllowsOlderVersion {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.PurgeVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PurgeVersion))
 		i--
@@ -855,6 +867,11 @@ func (m *GetResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OlderVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.OlderVersion))
+		i--
+		dAtA[i] = 0x10
 	}
 	if len(m.Entries) > 0 {
 		i -= len(m.Entries)
@@ -2339,6 +2356,9 @@ func (m *GetRequest) SizeVT() (n int) {
 	if m.PurgeVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PurgeVersion))
 	}
+	if m.AllowsOlderVersion {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2352,6 +2372,9 @@ func (m *GetResponse) SizeVT() (n int) {
 	l = len(m.Entries)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.OlderVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.OlderVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3255,6 +3278,26 @@ func (m *GetRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AllowsOlderVersion", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AllowsOlderVersion = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3340,6 +3383,25 @@ func (m *GetResponse) UnmarshalVT(dAtA []byte) error {
 				m.Entries = []byte{}
 			}
 			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OlderVersion", wireType)
+			}
+			m.OlderVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OlderVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6968,6 +7030,26 @@ func (m *GetRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 					break
 				}
 			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AllowsOlderVersion", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AllowsOlderVersion = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7050,6 +7132,25 @@ func (m *GetResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.Entries = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OlderVersion", wireType)
+			}
+			m.OlderVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.OlderVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

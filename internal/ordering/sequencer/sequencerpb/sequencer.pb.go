@@ -32,7 +32,11 @@ type ProposeRequest struct {
 	AppendDeadline *LeaderTime `protobuf:"bytes,3,opt,name=append_deadline,json=appendDeadline,proto3" json:"append_deadline,omitempty"`
 	Order          *Order      `protobuf:"bytes,4,opt,name=order,proto3" json:"order,omitempty"`
 	// An earlier send may be in the log, so no lease may block a record.
-	IsResend      bool `protobuf:"varint,10,opt,name=is_resend,json=isResend,proto3" json:"is_resend,omitempty"`
+	IsResend bool `protobuf:"varint,10,opt,name=is_resend,json=isResend,proto3" json:"is_resend,omitempty"`
+	// Since cluster version 7.
+	AbsenceChecks []*AbsenceCheck `protobuf:"bytes,11,rep,name=absence_checks,json=absenceChecks,proto3" json:"absence_checks,omitempty"`
+	// From Outcome.held_id. If the leader still has that record, its outcome replaces that of body, which is a copy.
+	HeldId        uint64 `protobuf:"fixed64,12,opt,name=held_id,json=heldId,proto3" json:"held_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -102,23 +106,96 @@ func (x *ProposeRequest) GetIsResend() bool {
 	return false
 }
 
-// Order is advice on the position of a proposal in the log.
-type Order struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// The turns that its commits hold.
-	Tickets []uint64 `protobuf:"fixed64,1,rep,packed,name=tickets,proto3" json:"tickets,omitempty"`
-	// The turns whose commits should precede it. The leader waits for them for at most timeout_us.
-	Predecessors []uint64 `protobuf:"fixed64,2,rep,packed,name=predecessors,proto3" json:"predecessors,omitempty"`
-	TimeoutUs    uint32   `protobuf:"varint,3,opt,name=timeout_us,json=timeoutUs,proto3" json:"timeout_us,omitempty"`
-	// The range lease that a record ends, by the record's index. The value 0, which only gateways of 0.5.0 send, passes all leases.
-	LeaseIds      map[uint32]uint64 `protobuf:"bytes,10,rep,name=lease_ids,json=leaseIds,proto3" json:"lease_ids,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+func (x *ProposeRequest) GetAbsenceChecks() []*AbsenceCheck {
+	if x != nil {
+		return x.AbsenceChecks
+	}
+	return nil
+}
+
+func (x *ProposeRequest) GetHeldId() uint64 {
+	if x != nil {
+		return x.HeldId
+	}
+	return 0
+}
+
+// AbsenceCheck keeps a record out of the log unless some of its write keys are as they were at an earlier version.
+type AbsenceCheck struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	RecordIndex uint32                 `protobuf:"varint,1,opt,name=record_index,json=recordIndex,proto3" json:"record_index,omitempty"`
+	Version     uint64                 `protobuf:"varint,2,opt,name=version,proto3" json:"version,omitempty"`
+	// Bit i selects write key i.
+	KeyMask       uint64 `protobuf:"varint,3,opt,name=key_mask,json=keyMask,proto3" json:"key_mask,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
+func (x *AbsenceCheck) Reset() {
+	*x = AbsenceCheck{}
+	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AbsenceCheck) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AbsenceCheck) ProtoMessage() {}
+
+func (x *AbsenceCheck) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AbsenceCheck.ProtoReflect.Descriptor instead.
+func (*AbsenceCheck) Descriptor() ([]byte, []int) {
+	return file_internal_ordering_sequencer_sequencerpb_sequencer_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *AbsenceCheck) GetRecordIndex() uint32 {
+	if x != nil {
+		return x.RecordIndex
+	}
+	return 0
+}
+
+func (x *AbsenceCheck) GetVersion() uint64 {
+	if x != nil {
+		return x.Version
+	}
+	return 0
+}
+
+func (x *AbsenceCheck) GetKeyMask() uint64 {
+	if x != nil {
+		return x.KeyMask
+	}
+	return 0
+}
+
+// Order is advice on the position of a proposal in the log.
+type Order struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The range lease that a record ends, by the record's index.
+	LeaseIds map[uint32]uint64 `protobuf:"bytes,10,rep,name=lease_ids,json=leaseIds,proto3" json:"lease_ids,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"fixed64,2,opt,name=value"`
+	// For each record, the folder lease that it ends, or 0. The leader holds no record of a proposal without this field.
+	FolderLeaseIds []uint64 `protobuf:"fixed64,11,rep,packed,name=folder_lease_ids,json=folderLeaseIds,proto3" json:"folder_lease_ids,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
 func (x *Order) Reset() {
 	*x = Order{}
-	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[1]
+	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -130,7 +207,7 @@ func (x *Order) String() string {
 func (*Order) ProtoMessage() {}
 
 func (x *Order) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[1]
+	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -143,28 +220,7 @@ func (x *Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Order.ProtoReflect.Descriptor instead.
 func (*Order) Descriptor() ([]byte, []int) {
-	return file_internal_ordering_sequencer_sequencerpb_sequencer_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *Order) GetTickets() []uint64 {
-	if x != nil {
-		return x.Tickets
-	}
-	return nil
-}
-
-func (x *Order) GetPredecessors() []uint64 {
-	if x != nil {
-		return x.Predecessors
-	}
-	return nil
-}
-
-func (x *Order) GetTimeoutUs() uint32 {
-	if x != nil {
-		return x.TimeoutUs
-	}
-	return 0
+	return file_internal_ordering_sequencer_sequencerpb_sequencer_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *Order) GetLeaseIds() map[uint32]uint64 {
@@ -174,7 +230,178 @@ func (x *Order) GetLeaseIds() map[uint32]uint64 {
 	return nil
 }
 
-// LeaseRequest has the fields of rangelease.Request.
+func (x *Order) GetFolderLeaseIds() []uint64 {
+	if x != nil {
+		return x.FolderLeaseIds
+	}
+	return nil
+}
+
+// FolderRequest has the fields of lease.FolderRequest.
+type FolderRequest struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Id     uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
+	Folder string                 `protobuf:"bytes,2,opt,name=folder,proto3" json:"folder,omitempty"`
+	Owner  uint64                 `protobuf:"fixed64,3,opt,name=owner,proto3" json:"owner,omitempty"`
+	TermMs uint32                 `protobuf:"varint,4,opt,name=term_ms,json=termMs,proto3" json:"term_ms,omitempty"`
+	// How long the caller waits for this request, and the time until it gives up or 0.
+	WaitMs    uint32 `protobuf:"varint,5,opt,name=wait_ms,json=waitMs,proto3" json:"wait_ms,omitempty"`
+	TimeoutMs uint32 `protobuf:"varint,6,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	IsRetry   bool   `protobuf:"varint,7,opt,name=is_retry,json=isRetry,proto3" json:"is_retry,omitempty"`
+	// The request ends the lease id instead.
+	IsRelease     bool `protobuf:"varint,8,opt,name=is_release,json=isRelease,proto3" json:"is_release,omitempty"`
+	IsReader      bool `protobuf:"varint,9,opt,name=is_reader,json=isReader,proto3" json:"is_reader,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FolderRequest) Reset() {
+	*x = FolderRequest{}
+	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FolderRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FolderRequest) ProtoMessage() {}
+
+func (x *FolderRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FolderRequest.ProtoReflect.Descriptor instead.
+func (*FolderRequest) Descriptor() ([]byte, []int) {
+	return file_internal_ordering_sequencer_sequencerpb_sequencer_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *FolderRequest) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *FolderRequest) GetFolder() string {
+	if x != nil {
+		return x.Folder
+	}
+	return ""
+}
+
+func (x *FolderRequest) GetOwner() uint64 {
+	if x != nil {
+		return x.Owner
+	}
+	return 0
+}
+
+func (x *FolderRequest) GetTermMs() uint32 {
+	if x != nil {
+		return x.TermMs
+	}
+	return 0
+}
+
+func (x *FolderRequest) GetWaitMs() uint32 {
+	if x != nil {
+		return x.WaitMs
+	}
+	return 0
+}
+
+func (x *FolderRequest) GetTimeoutMs() uint32 {
+	if x != nil {
+		return x.TimeoutMs
+	}
+	return 0
+}
+
+func (x *FolderRequest) GetIsRetry() bool {
+	if x != nil {
+		return x.IsRetry
+	}
+	return false
+}
+
+func (x *FolderRequest) GetIsRelease() bool {
+	if x != nil {
+		return x.IsRelease
+	}
+	return false
+}
+
+func (x *FolderRequest) GetIsReader() bool {
+	if x != nil {
+		return x.IsReader
+	}
+	return false
+}
+
+// FolderAnswer has the fields of lease.FolderAnswer. A lease counts as waiting until the leader has applied its barrier.
+type FolderAnswer struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	State         uint32                 `protobuf:"varint,1,opt,name=state,proto3" json:"state,omitempty"`
+	Position      uint32                 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FolderAnswer) Reset() {
+	*x = FolderAnswer{}
+	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FolderAnswer) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FolderAnswer) ProtoMessage() {}
+
+func (x *FolderAnswer) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FolderAnswer.ProtoReflect.Descriptor instead.
+func (*FolderAnswer) Descriptor() ([]byte, []int) {
+	return file_internal_ordering_sequencer_sequencerpb_sequencer_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *FolderAnswer) GetState() uint32 {
+	if x != nil {
+		return x.State
+	}
+	return 0
+}
+
+func (x *FolderAnswer) GetPosition() uint32 {
+	if x != nil {
+		return x.Position
+	}
+	return 0
+}
+
+// LeaseRequest has the fields of rangelease.RangeRequest.
 type LeaseRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Id        uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -195,7 +422,7 @@ type LeaseRequest struct {
 
 func (x *LeaseRequest) Reset() {
 	*x = LeaseRequest{}
-	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[2]
+	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -207,7 +434,7 @@ func (x *LeaseRequest) String() string {
 func (*LeaseRequest) ProtoMessage() {}
 
 func (x *LeaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[2]
+	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -220,7 +447,7 @@ func (x *LeaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseRequest.ProtoReflect.Descriptor instead.
 func (*LeaseRequest) Descriptor() ([]byte, []int) {
-	return file_internal_ordering_sequencer_sequencerpb_sequencer_proto_rawDescGZIP(), []int{2}
+	return file_internal_ordering_sequencer_sequencerpb_sequencer_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *LeaseRequest) GetId() uint64 {
@@ -303,7 +530,7 @@ type LeaseResponse struct {
 
 func (x *LeaseResponse) Reset() {
 	*x = LeaseResponse{}
-	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[3]
+	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -315,7 +542,7 @@ func (x *LeaseResponse) String() string {
 func (*LeaseResponse) ProtoMessage() {}
 
 func (x *LeaseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[3]
+	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -328,7 +555,7 @@ func (x *LeaseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaseResponse.ProtoReflect.Descriptor instead.
 func (*LeaseResponse) Descriptor() ([]byte, []int) {
-	return file_internal_ordering_sequencer_sequencerpb_sequencer_proto_rawDescGZIP(), []int{3}
+	return file_internal_ordering_sequencer_sequencerpb_sequencer_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *LeaseResponse) GetIsPending() bool {
@@ -377,7 +604,7 @@ type LeaderTime struct {
 
 func (x *LeaderTime) Reset() {
 	*x = LeaderTime{}
-	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[4]
+	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -389,7 +616,7 @@ func (x *LeaderTime) String() string {
 func (*LeaderTime) ProtoMessage() {}
 
 func (x *LeaderTime) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[4]
+	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -402,7 +629,7 @@ func (x *LeaderTime) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LeaderTime.ProtoReflect.Descriptor instead.
 func (*LeaderTime) Descriptor() ([]byte, []int) {
-	return file_internal_ordering_sequencer_sequencerpb_sequencer_proto_rawDescGZIP(), []int{4}
+	return file_internal_ordering_sequencer_sequencerpb_sequencer_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *LeaderTime) GetClockId() uint64 {
@@ -443,15 +670,15 @@ type Position struct {
 	LeaderTime   *LeaderTime `protobuf:"bytes,9,opt,name=leader_time,json=leaderTime,proto3" json:"leader_time,omitempty"`
 	// ClusterMap.next_blob_group_id. Only a read sets it.
 	NextBlobGroupId uint64 `protobuf:"varint,100,opt,name=next_blob_group_id,json=nextBlobGroupId,proto3" json:"next_blob_group_id,omitempty"`
-	// Set with a summary, so that all commit gateways change at once. See homebalance.Penalties.
-	HomePenalties []uint64 `protobuf:"varint,60,rep,packed,name=home_penalties,json=homePenalties,proto3" json:"home_penalties,omitempty"`
+	// One for each FolderRequest of the call. A leader of release 0.6.0 sends none.
+	Folders       []*FolderAnswer `protobuf:"bytes,16,rep,name=folders,proto3" json:"folders,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Position) Reset() {
 	*x = Position{}
-	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[5]
+	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -463,7 +690,7 @@ func (x *Position) String() string {
 func (*Position) ProtoMessage() {}
 
 func (x *Position) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[5]
+	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -476,7 +703,7 @@ func (x *Position) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Position.ProtoReflect.Descriptor instead.
 func (*Position) Descriptor() ([]byte, []int) {
-	return file_internal_ordering_sequencer_sequencerpb_sequencer_proto_rawDescGZIP(), []int{5}
+	return file_internal_ordering_sequencer_sequencerpb_sequencer_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Position) GetVersion() uint64 {
@@ -577,9 +804,9 @@ func (x *Position) GetNextBlobGroupId() uint64 {
 	return 0
 }
 
-func (x *Position) GetHomePenalties() []uint64 {
+func (x *Position) GetFolders() []*FolderAnswer {
 	if x != nil {
-		return x.HomePenalties
+		return x.Folders
 	}
 	return nil
 }
@@ -594,13 +821,15 @@ type Outcome struct {
 	IsDuplicate   bool                   `protobuf:"varint,5,opt,name=is_duplicate,json=isDuplicate,proto3" json:"is_duplicate,omitempty"`
 	ConflictKey   string                 `protobuf:"bytes,6,opt,name=conflict_key,json=conflictKey,proto3" json:"conflict_key,omitempty"`
 	ConflictRange *topologypb.KeyRange   `protobuf:"bytes,7,opt,name=conflict_range,json=conflictRange,proto3" json:"conflict_range,omitempty"`
+	// The only field that is set for a record that a folder lease holds. The leader will append it.
+	HeldId        uint64 `protobuf:"fixed64,8,opt,name=held_id,json=heldId,proto3" json:"held_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Outcome) Reset() {
 	*x = Outcome{}
-	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[6]
+	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -612,7 +841,7 @@ func (x *Outcome) String() string {
 func (*Outcome) ProtoMessage() {}
 
 func (x *Outcome) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[6]
+	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -625,7 +854,7 @@ func (x *Outcome) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Outcome.ProtoReflect.Descriptor instead.
 func (*Outcome) Descriptor() ([]byte, []int) {
-	return file_internal_ordering_sequencer_sequencerpb_sequencer_proto_rawDescGZIP(), []int{6}
+	return file_internal_ordering_sequencer_sequencerpb_sequencer_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Outcome) GetStatus() uint32 {
@@ -677,6 +906,13 @@ func (x *Outcome) GetConflictRange() *topologypb.KeyRange {
 	return nil
 }
 
+func (x *Outcome) GetHeldId() uint64 {
+	if x != nil {
+		return x.HeldId
+	}
+	return 0
+}
+
 type ProposeResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Position *Position              `protobuf:"bytes,1,opt,name=position,proto3" json:"position,omitempty"`
@@ -689,7 +925,7 @@ type ProposeResponse struct {
 
 func (x *ProposeResponse) Reset() {
 	*x = ProposeResponse{}
-	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[7]
+	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -701,7 +937,7 @@ func (x *ProposeResponse) String() string {
 func (*ProposeResponse) ProtoMessage() {}
 
 func (x *ProposeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[7]
+	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -714,7 +950,7 @@ func (x *ProposeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProposeResponse.ProtoReflect.Descriptor instead.
 func (*ProposeResponse) Descriptor() ([]byte, []int) {
-	return file_internal_ordering_sequencer_sequencerpb_sequencer_proto_rawDescGZIP(), []int{7}
+	return file_internal_ordering_sequencer_sequencerpb_sequencer_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ProposeResponse) GetPosition() *Position {
@@ -743,14 +979,15 @@ type ReadPositionRequest struct {
 	// Asks for a summary of the writes after this version. 0 asks for none.
 	SummaryAfter uint64 `protobuf:"varint,1,opt,name=summary_after,json=summaryAfter,proto3" json:"summary_after,omitempty"`
 	// The caller confirms the leadership with the followers itself.
-	IsUnconfirmed bool `protobuf:"varint,2,opt,name=is_unconfirmed,json=isUnconfirmed,proto3" json:"is_unconfirmed,omitempty"`
+	IsUnconfirmed bool             `protobuf:"varint,2,opt,name=is_unconfirmed,json=isUnconfirmed,proto3" json:"is_unconfirmed,omitempty"`
+	Folders       []*FolderRequest `protobuf:"bytes,3,rep,name=folders,proto3" json:"folders,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReadPositionRequest) Reset() {
 	*x = ReadPositionRequest{}
-	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[8]
+	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -762,7 +999,7 @@ func (x *ReadPositionRequest) String() string {
 func (*ReadPositionRequest) ProtoMessage() {}
 
 func (x *ReadPositionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[8]
+	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -775,7 +1012,7 @@ func (x *ReadPositionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadPositionRequest.ProtoReflect.Descriptor instead.
 func (*ReadPositionRequest) Descriptor() ([]byte, []int) {
-	return file_internal_ordering_sequencer_sequencerpb_sequencer_proto_rawDescGZIP(), []int{8}
+	return file_internal_ordering_sequencer_sequencerpb_sequencer_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReadPositionRequest) GetSummaryAfter() uint64 {
@@ -792,6 +1029,13 @@ func (x *ReadPositionRequest) GetIsUnconfirmed() bool {
 	return false
 }
 
+func (x *ReadPositionRequest) GetFolders() []*FolderRequest {
+	if x != nil {
+		return x.Folders
+	}
+	return nil
+}
+
 type LookupRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Snapshot      uint64                 `protobuf:"varint,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
@@ -802,7 +1046,7 @@ type LookupRequest struct {
 
 func (x *LookupRequest) Reset() {
 	*x = LookupRequest{}
-	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[9]
+	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -814,7 +1058,7 @@ func (x *LookupRequest) String() string {
 func (*LookupRequest) ProtoMessage() {}
 
 func (x *LookupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[9]
+	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -827,7 +1071,7 @@ func (x *LookupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRequest.ProtoReflect.Descriptor instead.
 func (*LookupRequest) Descriptor() ([]byte, []int) {
-	return file_internal_ordering_sequencer_sequencerpb_sequencer_proto_rawDescGZIP(), []int{9}
+	return file_internal_ordering_sequencer_sequencerpb_sequencer_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *LookupRequest) GetSnapshot() uint64 {
@@ -852,7 +1096,7 @@ type FindLeaderRequest struct {
 
 func (x *FindLeaderRequest) Reset() {
 	*x = FindLeaderRequest{}
-	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[10]
+	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -864,7 +1108,7 @@ func (x *FindLeaderRequest) String() string {
 func (*FindLeaderRequest) ProtoMessage() {}
 
 func (x *FindLeaderRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[10]
+	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -877,7 +1121,7 @@ func (x *FindLeaderRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindLeaderRequest.ProtoReflect.Descriptor instead.
 func (*FindLeaderRequest) Descriptor() ([]byte, []int) {
-	return file_internal_ordering_sequencer_sequencerpb_sequencer_proto_rawDescGZIP(), []int{10}
+	return file_internal_ordering_sequencer_sequencerpb_sequencer_proto_rawDescGZIP(), []int{13}
 }
 
 type FindLeaderResponse struct {
@@ -895,7 +1139,7 @@ type FindLeaderResponse struct {
 
 func (x *FindLeaderResponse) Reset() {
 	*x = FindLeaderResponse{}
-	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[11]
+	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -907,7 +1151,7 @@ func (x *FindLeaderResponse) String() string {
 func (*FindLeaderResponse) ProtoMessage() {}
 
 func (x *FindLeaderResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[11]
+	mi := &file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -920,7 +1164,7 @@ func (x *FindLeaderResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindLeaderResponse.ProtoReflect.Descriptor instead.
 func (*FindLeaderResponse) Descriptor() ([]byte, []int) {
-	return file_internal_ordering_sequencer_sequencerpb_sequencer_proto_rawDescGZIP(), []int{11}
+	return file_internal_ordering_sequencer_sequencerpb_sequencer_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *FindLeaderResponse) GetLeaderId() uint64 {
@@ -955,24 +1199,42 @@ var File_internal_ordering_sequencer_sequencerpb_sequencer_proto protoreflect.Fi
 
 const file_internal_ordering_sequencer_sequencerpb_sequencer_proto_rawDesc = "" +
 	"\n" +
-	"7internal/ordering/sequencer/sequencerpb/sequencer.proto\x12\x18quire.internal.sequencer\x1a3internal/cluster/topology/topologypb/topology.proto\"\xec\x01\n" +
+	"7internal/ordering/sequencer/sequencerpb/sequencer.proto\x12\x18quire.internal.sequencer\x1a3internal/cluster/topology/topologypb/topology.proto\"\xd4\x02\n" +
 	"\x0eProposeRequest\x12\x12\n" +
 	"\x04body\x18\x01 \x01(\fR\x04body\x12#\n" +
 	"\rsummary_after\x18\x02 \x01(\x04R\fsummaryAfter\x12M\n" +
 	"\x0fappend_deadline\x18\x03 \x01(\v2$.quire.internal.sequencer.LeaderTimeR\x0eappendDeadline\x125\n" +
 	"\x05order\x18\x04 \x01(\v2\x1f.quire.internal.sequencer.OrderR\x05order\x12\x1b\n" +
 	"\tis_resend\x18\n" +
-	" \x01(\bR\bisResend\"\xed\x01\n" +
-	"\x05Order\x12\x18\n" +
-	"\atickets\x18\x01 \x03(\x06R\atickets\x12\"\n" +
-	"\fpredecessors\x18\x02 \x03(\x06R\fpredecessors\x12\x1d\n" +
-	"\n" +
-	"timeout_us\x18\x03 \x01(\rR\ttimeoutUs\x12J\n" +
+	" \x01(\bR\bisResend\x12M\n" +
+	"\x0eabsence_checks\x18\v \x03(\v2&.quire.internal.sequencer.AbsenceCheckR\rabsenceChecks\x12\x17\n" +
+	"\aheld_id\x18\f \x01(\x06R\x06heldId\"f\n" +
+	"\fAbsenceCheck\x12!\n" +
+	"\frecord_index\x18\x01 \x01(\rR\vrecordIndex\x12\x18\n" +
+	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x19\n" +
+	"\bkey_mask\x18\x03 \x01(\x04R\akeyMask\"\xc0\x01\n" +
+	"\x05Order\x12J\n" +
 	"\tlease_ids\x18\n" +
-	" \x03(\v2-.quire.internal.sequencer.Order.LeaseIdsEntryR\bleaseIds\x1a;\n" +
+	" \x03(\v2-.quire.internal.sequencer.Order.LeaseIdsEntryR\bleaseIds\x12(\n" +
+	"\x10folder_lease_ids\x18\v \x03(\x06R\x0efolderLeaseIds\x1a;\n" +
 	"\rLeaseIdsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01\"\xc2\x02\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01J\x04\b\x01\x10\x04\"\xf5\x01\n" +
+	"\rFolderRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x16\n" +
+	"\x06folder\x18\x02 \x01(\tR\x06folder\x12\x14\n" +
+	"\x05owner\x18\x03 \x01(\x06R\x05owner\x12\x17\n" +
+	"\aterm_ms\x18\x04 \x01(\rR\x06termMs\x12\x17\n" +
+	"\await_ms\x18\x05 \x01(\rR\x06waitMs\x12\x1d\n" +
+	"\n" +
+	"timeout_ms\x18\x06 \x01(\rR\ttimeoutMs\x12\x19\n" +
+	"\bis_retry\x18\a \x01(\bR\aisRetry\x12\x1d\n" +
+	"\n" +
+	"is_release\x18\b \x01(\bR\tisRelease\x12\x1b\n" +
+	"\tis_reader\x18\t \x01(\bR\bisReader\"@\n" +
+	"\fFolderAnswer\x12\x14\n" +
+	"\x05state\x18\x01 \x01(\rR\x05state\x12\x1a\n" +
+	"\bposition\x18\x02 \x01(\rR\bposition\"\xc2\x02\n" +
 	"\fLeaseRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\rR\x04kind\x12?\n" +
@@ -999,7 +1261,7 @@ const file_internal_ordering_sequencer_sequencerpb_sequencer_proto_rawDesc = "" 
 	"LeaderTime\x12\x19\n" +
 	"\bclock_id\x18\x01 \x01(\x06R\aclockId\x12\x1d\n" +
 	"\n" +
-	"elapsed_ms\x18\x02 \x01(\x03R\telapsedMs\"\xa8\x04\n" +
+	"elapsed_ms\x18\x02 \x01(\x03R\telapsedMs\"\xc9\x04\n" +
 	"\bPosition\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1e\n" +
 	"\vlog_time_ms\x18\x02 \x01(\x04R\tlogTimeMs\x12#\n" +
@@ -1017,8 +1279,8 @@ const file_internal_ordering_sequencer_sequencerpb_sequencer_proto_rawDesc = "" 
 	"\rquota_version\x18[ \x01(\x04R\fquotaVersion\x12E\n" +
 	"\vleader_time\x18\t \x01(\v2$.quire.internal.sequencer.LeaderTimeR\n" +
 	"leaderTime\x12+\n" +
-	"\x12next_blob_group_id\x18d \x01(\x04R\x0fnextBlobGroupId\x12%\n" +
-	"\x0ehome_penalties\x18< \x03(\x04R\rhomePenalties\"\x88\x02\n" +
+	"\x12next_blob_group_id\x18d \x01(\x04R\x0fnextBlobGroupId\x12@\n" +
+	"\afolders\x18\x10 \x03(\v2&.quire.internal.sequencer.FolderAnswerR\afoldersJ\x04\b<\x10=\"\xa1\x02\n" +
 	"\aOutcome\x12\x16\n" +
 	"\x06status\x18\x01 \x01(\rR\x06status\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x16\n" +
@@ -1026,14 +1288,16 @@ const file_internal_ordering_sequencer_sequencerpb_sequencer_proto_rawDesc = "" 
 	"\rwrites_digest\x18\x04 \x01(\x06R\fwritesDigest\x12!\n" +
 	"\fis_duplicate\x18\x05 \x01(\bR\visDuplicate\x12!\n" +
 	"\fconflict_key\x18\x06 \x01(\tR\vconflictKey\x12H\n" +
-	"\x0econflict_range\x18\a \x01(\v2!.quire.internal.topology.KeyRangeR\rconflictRange\"\xd9\x01\n" +
+	"\x0econflict_range\x18\a \x01(\v2!.quire.internal.topology.KeyRangeR\rconflictRange\x12\x17\n" +
+	"\aheld_id\x18\b \x01(\x06R\x06heldId\"\xd9\x01\n" +
 	"\x0fProposeResponse\x12>\n" +
 	"\bposition\x18\x01 \x01(\v2\".quire.internal.sequencer.PositionR\bposition\x12=\n" +
 	"\boutcomes\x18\x02 \x03(\v2!.quire.internal.sequencer.OutcomeR\boutcomes\x12G\n" +
-	"\frefusal_time\x18\x03 \x01(\v2$.quire.internal.sequencer.LeaderTimeR\vrefusalTime\"a\n" +
+	"\frefusal_time\x18\x03 \x01(\v2$.quire.internal.sequencer.LeaderTimeR\vrefusalTime\"\xa4\x01\n" +
 	"\x13ReadPositionRequest\x12#\n" +
 	"\rsummary_after\x18\x01 \x01(\x04R\fsummaryAfter\x12%\n" +
-	"\x0eis_unconfirmed\x18\x02 \x01(\bR\risUnconfirmed\"?\n" +
+	"\x0eis_unconfirmed\x18\x02 \x01(\bR\risUnconfirmed\x12A\n" +
+	"\afolders\x18\x03 \x03(\v2'.quire.internal.sequencer.FolderRequestR\afolders\"?\n" +
 	"\rLookupRequest\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x12\x12\n" +
 	"\x04hash\x18\x02 \x01(\fR\x04hash\"\x13\n" +
@@ -1058,40 +1322,46 @@ func file_internal_ordering_sequencer_sequencerpb_sequencer_proto_rawDescGZIP() 
 	return file_internal_ordering_sequencer_sequencerpb_sequencer_proto_rawDescData
 }
 
-var file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_ordering_sequencer_sequencerpb_sequencer_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_internal_ordering_sequencer_sequencerpb_sequencer_proto_goTypes = []any{
 	(*ProposeRequest)(nil),      // 0: quire.internal.sequencer.ProposeRequest
-	(*Order)(nil),               // 1: quire.internal.sequencer.Order
-	(*LeaseRequest)(nil),        // 2: quire.internal.sequencer.LeaseRequest
-	(*LeaseResponse)(nil),       // 3: quire.internal.sequencer.LeaseResponse
-	(*LeaderTime)(nil),          // 4: quire.internal.sequencer.LeaderTime
-	(*Position)(nil),            // 5: quire.internal.sequencer.Position
-	(*Outcome)(nil),             // 6: quire.internal.sequencer.Outcome
-	(*ProposeResponse)(nil),     // 7: quire.internal.sequencer.ProposeResponse
-	(*ReadPositionRequest)(nil), // 8: quire.internal.sequencer.ReadPositionRequest
-	(*LookupRequest)(nil),       // 9: quire.internal.sequencer.LookupRequest
-	(*FindLeaderRequest)(nil),   // 10: quire.internal.sequencer.FindLeaderRequest
-	(*FindLeaderResponse)(nil),  // 11: quire.internal.sequencer.FindLeaderResponse
-	nil,                         // 12: quire.internal.sequencer.Order.LeaseIdsEntry
-	(*topologypb.KeyRange)(nil), // 13: quire.internal.topology.KeyRange
+	(*AbsenceCheck)(nil),        // 1: quire.internal.sequencer.AbsenceCheck
+	(*Order)(nil),               // 2: quire.internal.sequencer.Order
+	(*FolderRequest)(nil),       // 3: quire.internal.sequencer.FolderRequest
+	(*FolderAnswer)(nil),        // 4: quire.internal.sequencer.FolderAnswer
+	(*LeaseRequest)(nil),        // 5: quire.internal.sequencer.LeaseRequest
+	(*LeaseResponse)(nil),       // 6: quire.internal.sequencer.LeaseResponse
+	(*LeaderTime)(nil),          // 7: quire.internal.sequencer.LeaderTime
+	(*Position)(nil),            // 8: quire.internal.sequencer.Position
+	(*Outcome)(nil),             // 9: quire.internal.sequencer.Outcome
+	(*ProposeResponse)(nil),     // 10: quire.internal.sequencer.ProposeResponse
+	(*ReadPositionRequest)(nil), // 11: quire.internal.sequencer.ReadPositionRequest
+	(*LookupRequest)(nil),       // 12: quire.internal.sequencer.LookupRequest
+	(*FindLeaderRequest)(nil),   // 13: quire.internal.sequencer.FindLeaderRequest
+	(*FindLeaderResponse)(nil),  // 14: quire.internal.sequencer.FindLeaderResponse
+	nil,                         // 15: quire.internal.sequencer.Order.LeaseIdsEntry
+	(*topologypb.KeyRange)(nil), // 16: quire.internal.topology.KeyRange
 }
 var file_internal_ordering_sequencer_sequencerpb_sequencer_proto_depIdxs = []int32{
-	4,  // 0: quire.internal.sequencer.ProposeRequest.append_deadline:type_name -> quire.internal.sequencer.LeaderTime
-	1,  // 1: quire.internal.sequencer.ProposeRequest.order:type_name -> quire.internal.sequencer.Order
-	12, // 2: quire.internal.sequencer.Order.lease_ids:type_name -> quire.internal.sequencer.Order.LeaseIdsEntry
-	13, // 3: quire.internal.sequencer.LeaseRequest.protected:type_name -> quire.internal.topology.KeyRange
-	13, // 4: quire.internal.sequencer.LeaseRequest.writes:type_name -> quire.internal.topology.KeyRange
-	5,  // 5: quire.internal.sequencer.LeaseResponse.position:type_name -> quire.internal.sequencer.Position
-	4,  // 6: quire.internal.sequencer.Position.leader_time:type_name -> quire.internal.sequencer.LeaderTime
-	13, // 7: quire.internal.sequencer.Outcome.conflict_range:type_name -> quire.internal.topology.KeyRange
-	5,  // 8: quire.internal.sequencer.ProposeResponse.position:type_name -> quire.internal.sequencer.Position
-	6,  // 9: quire.internal.sequencer.ProposeResponse.outcomes:type_name -> quire.internal.sequencer.Outcome
-	4,  // 10: quire.internal.sequencer.ProposeResponse.refusal_time:type_name -> quire.internal.sequencer.LeaderTime
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	7,  // 0: quire.internal.sequencer.ProposeRequest.append_deadline:type_name -> quire.internal.sequencer.LeaderTime
+	2,  // 1: quire.internal.sequencer.ProposeRequest.order:type_name -> quire.internal.sequencer.Order
+	1,  // 2: quire.internal.sequencer.ProposeRequest.absence_checks:type_name -> quire.internal.sequencer.AbsenceCheck
+	15, // 3: quire.internal.sequencer.Order.lease_ids:type_name -> quire.internal.sequencer.Order.LeaseIdsEntry
+	16, // 4: quire.internal.sequencer.LeaseRequest.protected:type_name -> quire.internal.topology.KeyRange
+	16, // 5: quire.internal.sequencer.LeaseRequest.writes:type_name -> quire.internal.topology.KeyRange
+	8,  // 6: quire.internal.sequencer.LeaseResponse.position:type_name -> quire.internal.sequencer.Position
+	7,  // 7: quire.internal.sequencer.Position.leader_time:type_name -> quire.internal.sequencer.LeaderTime
+	4,  // 8: quire.internal.sequencer.Position.folders:type_name -> quire.internal.sequencer.FolderAnswer
+	16, // 9: quire.internal.sequencer.Outcome.conflict_range:type_name -> quire.internal.topology.KeyRange
+	8,  // 10: quire.internal.sequencer.ProposeResponse.position:type_name -> quire.internal.sequencer.Position
+	9,  // 11: quire.internal.sequencer.ProposeResponse.outcomes:type_name -> quire.internal.sequencer.Outcome
+	7,  // 12: quire.internal.sequencer.ProposeResponse.refusal_time:type_name -> quire.internal.sequencer.LeaderTime
+	3,  // 13: quire.internal.sequencer.ReadPositionRequest.folders:type_name -> quire.internal.sequencer.FolderRequest
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_internal_ordering_sequencer_sequencerpb_sequencer_proto_init() }
@@ -1105,7 +1375,7 @@ func file_internal_ordering_sequencer_sequencerpb_sequencer_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_ordering_sequencer_sequencerpb_sequencer_proto_rawDesc), len(file_internal_ordering_sequencer_sequencerpb_sequencer_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,4 +1,4 @@
-package rangelease
+package lease
 
 // Grants wait for the queue, and comparing all leases with each other takes quadratic time. So the work between
 // two returns of Advance is limited. A step is one binary search in the ranges of a lease, of under 100 ns.
@@ -26,10 +26,10 @@ func (b *stepBudget) runScan(owner string, scan func()) bool {
 	return true
 }
 
-// hasConflict is Request.conflictsWith, and counts its steps.
-func (b *stepBudget) hasConflict(own, other *lease) bool {
+// hasConflict is RangeRequest.conflictsWith, and counts its steps.
+func (b *stepBudget) hasConflict(own, other *rangeLease) bool {
 	b.totalStepCount += max(1, min(own.CountRanges(), other.CountRanges()))
-	return own.conflictsWith(&other.Request)
+	return own.conflictsWith(&other.RangeRequest)
 }
 
 func (b *stepBudget) resetCounts() {

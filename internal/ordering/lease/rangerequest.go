@@ -1,4 +1,4 @@
-package rangelease
+package lease
 
 import (
 	"slices"
@@ -20,9 +20,6 @@ const (
 	MaxRangeCount = 256
 )
 
-// ID identifies a lease, and is 0 for none.
-type ID uint64
-
 // Kind is the expected duration of a lease, in ascending order.
 type Kind uint8
 
@@ -35,8 +32,8 @@ const (
 	KindLong
 )
 
-// Request describes a lease.
-type Request struct {
+// RangeRequest describes a lease.
+type RangeRequest struct {
 	ID   ID
 	Kind Kind
 	// Owner is the principal that is charged for comparing the request with others.
@@ -49,18 +46,18 @@ type Request struct {
 }
 
 // CountRanges returns the number of ranges in Protected and Writes.
-func (r *Request) CountRanges() int { return len(r.Protected) + len(r.Writes) }
+func (r *RangeRequest) CountRanges() int { return len(r.Protected) + len(r.Writes) }
 
-func (r *Request) protectsKey(key string) bool {
+func (r *RangeRequest) protectsKey(key string) bool {
 	return r.Protected.Contains(key) || r.IsGuarded && r.Writes.Contains(key)
 }
 
 // hasDependency reports whether one of the requests writes into Protected of the other.
-func (r *Request) hasDependency(other *Request) bool {
+func (r *RangeRequest) hasDependency(other *RangeRequest) bool {
 	return hasOverlap(r.Protected, other.Writes) || hasOverlap(r.Writes, other.Protected)
 }
 
-func (r *Request) conflictsWith(other *Request) bool {
+func (r *RangeRequest) conflictsWith(other *RangeRequest) bool {
 	return (r.IsGuarded || other.IsGuarded) && hasOverlap(r.Writes, other.Writes) || r.hasDependency(other)
 }
 

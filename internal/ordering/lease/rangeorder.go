@@ -1,4 +1,4 @@
-package rangelease
+package lease
 
 import (
 	"slices"
@@ -15,7 +15,7 @@ import (
 const cooldownDivisor = 8
 
 // grantLeases grants every waiting lease that has no blocker. It reports whether the budget has deferred a search for one.
-func (q *Queue) grantLeases(now time.Time) (hasDeferred bool) {
+func (q *RangeQueue) grantLeases(now time.Time) (hasDeferred bool) {
 	q.step++
 	for _, own := range q.holders {
 		if !own.isWaiting || own.blocker != nil && own.yieldsAsHolderTo(own.blocker) {
@@ -50,18 +50,18 @@ func (q *Queue) grantLeases(now time.Time) (hasDeferred bool) {
 }
 
 // recordGrant keeps the expiry of the wait. The term begins with the first renewal, which shows that the caller is present.
-func (q *Queue) recordGrant(own *lease) {
+func (q *RangeQueue) recordGrant(own *rangeLease) {
 	own.isWaiting, own.grantStep, q.effects.Granted = false, q.step, append(q.effects.Granted, own.ID)
 }
 
 // yieldsAsHolderTo reports whether the waiting holder l waits for other if they conflict. It passes the later holders
 // that wait too, so holders cannot deadlock.
-func (l *lease) yieldsAsHolderTo(other *lease) bool {
+func (l *rangeLease) yieldsAsHolderTo(other *rangeLease) bool {
 	return other.isHeld && (other.holderNumber < l.holderNumber || !other.isWaiting)
 }
 
 // findBlockerOfHolder returns nil if the waiting holder own can be granted.
-func (q *Queue) findBlockerOfHolder(own *lease) *lease {
+func (q *RangeQueue) findBlockerOfHolder(own *rangeLease) *rangeLease {
 	for _, other := range q.holders {
 		if own.yieldsAsHolderTo(other) && q.budget.hasConflict(own, other) {
 			return other
@@ -71,18 +71,18 @@ func (q *Queue) findBlockerOfHolder(own *lease) *lease {
 }
 
 // yieldsTo reports whether l waits for a holder or earlier waiter if they conflict.
-func (l *lease) yieldsTo(other *lease) bool {
+func (l *rangeLease) yieldsTo(other *rangeLease) bool {
 	return other.isHeld || other.isCooling && l.Kind >= other.Kind || other.isWaiting && other.awaitedKind <= l.Kind
 }
 
 // findBlocker returns nil if own can be granted. A guarded request that can join a group ignores earlierWaiters.
-func (q *Queue) findBlocker(own *lease, earlierWaiters []*lease) *lease {
+func (q *RangeQueue) findBlocker(own *rangeLease, earlierWaiters []*rangeLease) *rangeLease {
 	joinsGroup := false
 	for _, holder := range slices.Backward(q.holders) {
 		if !q.budget.hasConflict(own, holder) {
 			continue
 		}
-		if holder.grantStep != q.step || !holder.IsGuarded || !own.IsGuarded || own.hasDependency(&holder.Request) {
+		if holder.grantStep != q.step || !holder.IsGuarded || !own.IsGuarded || own.hasDependency(&holder.RangeRequest) {
 			return holder
 		}
 		joinsGroup = true
@@ -105,19 +105,19 @@ func (q *Queue) findBlocker(own *lease, earlierWaiters []*lease) *lease {
 }
 
 // favorShorterWaiters moves the shorter kinds that the holder ended has blocked ahead of the first other waiter that it has blocked.
-func (q *Queue) favorShorterWaiters(ended *lease, now time.Time) {
-	isFavored := func(waiter *lease) bool { return waiter.Kind < ended.Kind && q.budget.hasConflict(waiter, ended) }
+func (q *RangeQueue) favorShorterWaiters(ended *rangeLease, now time.Time) {
+	isFavored := func(waiter *rangeLease) bool { return waiter.Kind < ended.Kind && q.budget.hasConflict(waiter, ended) }
 	if ended.Kind == KindRecord || !slices.ContainsFunc(q.waiters, isFavored) {
 		return
 	}
 	if hold := now.Sub(ended.grantTime); hold > DefaultTerm {
 		ended.isCooling, ended.expiryTime, q.cooling = true, now.Add(hold/cooldownDivisor), append(q.cooling, ended)
 	}
-	firstIndex := slices.IndexFunc(q.waiters, func(waiter *lease) bool { return waiter.Kind >= ended.Kind && q.budget.hasConflict(waiter, ended) })
+	firstIndex := slices.IndexFunc(q.waiters, func(waiter *rangeLease) bool { return waiter.Kind >= ended.Kind && q.budget.hasConflict(waiter, ended) })
 	if firstIndex < 0 {
 		return
 	}
-	ahead, behind := q.waiters[:firstIndex], make([]*lease, 0, len(q.waiters)-firstIndex)
+	ahead, behind := q.waiters[:firstIndex], make([]*rangeLease, 0, len(q.waiters)-firstIndex)
 	for _, waiter := range q.waiters[firstIndex:] {
 		if isFavored(waiter) {
 			waiter.blocker, ahead = nil, append(ahead, waiter)

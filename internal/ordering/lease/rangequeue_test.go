@@ -1,4 +1,4 @@
-package rangelease
+package lease
 
 import (
 	"fmt"
@@ -24,7 +24,7 @@ func parseKeys(keys string) keyspace.RangeSet {
 // runTranscript applies the event on each line, and compares its effects with the text after the colon. The events are
 // "KIND ID PROTECTED WRITES", "append ID WRITES", "end ID", "renew ID" and "sleep MILLISECONDS". Every term is MaxTerm.
 func runTranscript(t *testing.T, transcript string) {
-	var queue Queue
+	var queue RangeQueue
 	now := time.Unix(0, 0)
 	for line := range strings.Lines(strings.TrimSpace(transcript)) {
 		event, expected, _ := strings.Cut(line, ":")
@@ -44,7 +44,7 @@ func runTranscript(t *testing.T, transcript string) {
 		case "sleep":
 			now = now.Add(time.Duration(number) * time.Millisecond)
 		default:
-			queue.AddRequest(Request{
+			queue.AddRequest(RangeRequest{
 				ID: id, Kind: map[string]Kind{"short": KindShort, "long": KindLong}[fields[0]], IsGuarded: fields[0] == "guarded",
 				Protected: parseKeys(fields[2]), Writes: parseKeys(fields[3]), Term: MaxTerm,
 			}, now)
@@ -154,13 +154,13 @@ func TestGrantsAreExclusiveAndNobodyStarves(t *testing.T) {
 		drawKeys := func() keyspace.RangeSet {
 			return parseKeys(string([]rune{'a' + random.Int32N(6), 'a' + random.Int32N(6), 'a' + random.Int32N(6)}[:random.IntN(4)]))
 		}
-		var queue Queue
-		var holders []Request
-		waiters := map[ID]Request{}
+		var queue RangeQueue
+		var holders []RangeRequest
+		waiters := map[ID]RangeRequest{}
 		for id := ID(1); id <= stepCount; now = now.Add(200 * time.Millisecond) {
 			switch {
 			case len(holders)+len(waiters) < clientCount:
-				waiters[id] = Request{ID: id, Kind: Kind(random.IntN(3)), Protected: drawKeys(), Writes: drawKeys(), IsGuarded: random.IntN(2) == 0, Term: time.Hour}
+				waiters[id] = RangeRequest{ID: id, Kind: Kind(random.IntN(3)), Protected: drawKeys(), Writes: drawKeys(), IsGuarded: random.IntN(2) == 0, Term: time.Hour}
 				queue.AddRequest(waiters[id], now)
 				id++
 			case len(holders) > 0:
@@ -169,7 +169,7 @@ func TestGrantsAreExclusiveAndNobodyStarves(t *testing.T) {
 				t.Fatalf("seed %d: all %d requests wait", seed, clientCount)
 			}
 			effects := queue.Advance(now)
-			holders = slices.DeleteFunc(holders, func(holder Request) bool { return slices.Contains(effects.Ended, holder.ID) })
+			holders = slices.DeleteFunc(holders, func(holder RangeRequest) bool { return slices.Contains(effects.Ended, holder.ID) })
 			for _, grantedID := range effects.Granted {
 				granted := waiters[grantedID]
 				for _, holder := range holders {
@@ -203,7 +203,7 @@ func TestSummaryCoversItsRangesAndNoOtherTenant(t *testing.T) {
 }
 
 func TestExtendedWritesCoverNoTombstoneOfAnotherTenant(t *testing.T) {
-	var queue Queue
+	var queue RangeQueue
 	var written keyspace.RangeSet
 	for attempt := range 2 {
 		keys := []string{keyspace.FolderTombstonePrefix + "globex/a/", keyspace.FormatPrefixTombstone("globex/a/")}
@@ -215,7 +215,7 @@ func TestExtendedWritesCoverNoTombstoneOfAnotherTenant(t *testing.T) {
 			writes = writes.Union(keyspace.RangeSet{{Start: key, End: keyspace.GetSuccessor(key)}})
 		}
 		written = written.Union(writes)
-		queue.AddRequest(Request{ID: 1, Writes: writes, Term: DefaultTerm}, time.Time{})
+		queue.AddRequest(RangeRequest{ID: 1, Writes: writes, Term: DefaultTerm}, time.Time{})
 	}
 	writes := queue.leases[1].Writes
 	if !writes.CoversSet(written) {

@@ -1,4 +1,4 @@
-package rangelease
+package lease
 
 import (
 	"fmt"
@@ -10,23 +10,23 @@ import (
 )
 
 // newInterleavedRequest returns a request whose ranges lie between those of every other id.
-func newInterleavedRequest(id ID) Request {
+func newInterleavedRequest(id ID) RangeRequest {
 	var ranges []keyspace.Range
 	for folder := range MaxRangeCount {
 		ranges = append(ranges, keyspace.NewPrefixRange(fmt.Sprintf("acme/%d/%d/", folder, id)))
 	}
 	set := keyspace.NewRangeSet(ranges...)
-	return Request{ID: id, Owner: "acme", Kind: KindShort, Protected: set, Writes: set, Term: MaxTerm}
+	return RangeRequest{ID: id, Owner: "acme", Kind: KindShort, Protected: set, Writes: set, Term: MaxTerm}
 }
 
 func TestAdvanceDefersTheLeasesOfACostlyOwner(t *testing.T) {
 	const leaseCount, otherID = 64, 1000
-	var queue Queue
+	var queue RangeQueue
 	now := time.Unix(0, 0)
 	for id := range ID(leaseCount) {
 		queue.AddRequest(newInterleavedRequest(id+1), now)
 	}
-	queue.AddRequest(Request{ID: otherID, Owner: "beta", Writes: parseKeys("b"), Term: MaxTerm}, now)
+	queue.AddRequest(RangeRequest{ID: otherID, Owner: "beta", Writes: parseKeys("b"), Term: MaxTerm}, now)
 	effects := queue.Advance(now)
 	granted := effects.Granted
 	if pairCount := len(granted) * (len(granted) - 1) / 2; pairCount*MaxRangeCount > maxOwnerStepCount || !slices.Contains(granted, otherID) {
@@ -45,7 +45,7 @@ func TestAdvanceDefersTheLeasesOfACostlyOwner(t *testing.T) {
 
 func TestBlockedHoldersAreNotComparedAgain(t *testing.T) {
 	const leaseCount, lastID = 48, 1000
-	var queue Queue
+	var queue RangeQueue
 	now := time.Unix(0, 0)
 	advanceUntilIdle := func() {
 		for range leaseCount {
@@ -59,22 +59,22 @@ func TestBlockedHoldersAreNotComparedAgain(t *testing.T) {
 		queue.AddRequest(newInterleavedRequest(id+1), now)
 	}
 	advanceUntilIdle()
-	queue.AddRequest(Request{ID: lastID, Protected: parseKeys("z"), Term: MaxTerm}, now)
+	queue.AddRequest(RangeRequest{ID: lastID, Protected: parseKeys("z"), Term: MaxTerm}, now)
 	advanceUntilIdle()
 	for id := range ID(leaseCount) {
-		queue.AddRequest(Request{ID: id + 1, Writes: parseKeys("z")}, now)
+		queue.AddRequest(RangeRequest{ID: id + 1, Writes: parseKeys("z")}, now)
 	}
 	advanceUntilIdle()
 }
 
 func TestRecordThatIsCostlyToCheckGetsALease(t *testing.T) {
 	const holderCount, formerID, recordID = 256, 1000, 1001
-	var queue Queue
+	var queue RangeQueue
 	now := time.Unix(0, 0)
 	for id := range ID(holderCount) {
-		queue.AddRequest(Request{ID: id + 1, Protected: parseKeys("a"), Term: MaxTerm}, now)
+		queue.AddRequest(RangeRequest{ID: id + 1, Protected: parseKeys("a"), Term: MaxTerm}, now)
 	}
-	queue.AddRequest(Request{ID: formerID, Protected: parseKeys("b"), Term: MaxTerm}, now)
+	queue.AddRequest(RangeRequest{ID: formerID, Protected: parseKeys("b"), Term: MaxTerm}, now)
 	queue.Advance(now)
 	queue.EndLease(formerID, now)
 	writeKeys := slices.Values(slices.Repeat([]string{"b"}, 2*maxRecordStepCount/holderCount))
@@ -82,7 +82,7 @@ func TestRecordThatIsCostlyToCheckGetsALease(t *testing.T) {
 	if gate.AdmitRecord(0, writeKeys) {
 		t.Error("each key of the record was compared with each holder")
 	}
-	queue.AddRequest(Request{ID: recordID, Writes: parseKeys("b"), Term: MaxTerm}, now)
+	queue.AddRequest(RangeRequest{ID: recordID, Writes: parseKeys("b"), Term: MaxTerm}, now)
 	granted := queue.Advance(now).Granted
 	if gate = queue.BuildGate(); !slices.Equal(granted, []ID{recordID}) || !gate.AdmitRecord(recordID, writeKeys) {
 		t.Errorf("Advance granted %v, expected that lease %d admits the record", granted, recordID)
