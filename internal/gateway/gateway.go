@@ -14,6 +14,7 @@ import (
 	"github.com/palisade-docs/quire/internal/gateway/quota"
 	"github.com/palisade-docs/quire/internal/ordering/sequencer"
 	"github.com/palisade-docs/quire/internal/rpc/auth"
+	"github.com/palisade-docs/quire/internal/rpc/hedge"
 )
 
 // Config holds the collaborators of a Gateway.
@@ -42,6 +43,8 @@ type Gateway struct {
 	queues
 	sealer *descriptorSealer
 	probe  quorumProbe
+	// The first reads of transactions have separate hedgers, since those at an expected version wait for the log.
+	readHedger, expectedReadHedger hedge.Hedger
 	// purgeLease is that of the last read round of ChoosePurgeVersion, or nil.
 	purgeLease atomic.Pointer[purgeLease]
 
@@ -59,7 +62,7 @@ func New(config Config) *Gateway {
 		sealer: &descriptorSealer{getSecrets: config.GetSecrets},
 	}
 	g.quotas = quota.NewEnforcer(config.NodeID, config.View, config.Sequencer, config.Shards, g.advanceVersion)
-	readAtReplicaMethod.WithResponseAdmission().Handle(config.Server, g.handleReplicaRead)
+	readAtVoterMethod.WithResponseAdmission().Handle(config.Server, g.handleReplicaRead)
 	return g
 }
 

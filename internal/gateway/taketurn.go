@@ -84,7 +84,7 @@ func (g *Gateway) takeFolderTurn(ctx context.Context, request *quirev1.TakeTurnR
 		return &quirev1.TakeTurnResponse{Ticket: uint64(id)}
 	}
 	turn := newFolderRequest(ctx, id, request.Name, request.HoldMs)
-	turn.IsRetry = true
+	turn.IsRetry, turn.AwaitsWrites = true, true
 	// The range lease suffices after a failure.
 	grant, _ := g.waitForFolder(ctx, g.config.Sequencer.BeginFolderLease(turn), turn, timeout, false)
 	return &quirev1.TakeTurnResponse{Ticket: turn.Id, IsPending: grant.State == lease.FolderWaiting}

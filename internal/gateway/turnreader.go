@@ -9,11 +9,16 @@ import (
 	"github.com/palisade-docs/quire/internal/gateway/gatewaypb"
 	"github.com/palisade-docs/quire/internal/rpc/api"
 	"github.com/palisade-docs/quire/internal/rpc/auth"
+	"github.com/palisade-docs/quire/internal/rpc/hedge"
 	"github.com/palisade-docs/quire/internal/rpc/transport"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
-var readAtReplicaMethod = transport.NewMethod[gatewaypb.ReplicaReadRequest, quirev1.ReadResponse]("gateway.ReadAtReplica", transport.LaneRead)
+// The read lane is paced once it is dense. The commit lane to a node that is no voter has nothing that a large listing could delay.
+var (
+	readAtVoterMethod   = transport.NewMethod[gatewaypb.ReplicaReadRequest, quirev1.ReadResponse]("gateway.ReadAtReplica", transport.LaneRead)
+	readAtReplicaMethod = transport.NewMethod[gatewaypb.ReplicaReadRequest, quirev1.ReadResponse]("gateway.ReadAtReplica", transport.LaneCommit)
+)
 
 // turnReader performs the first read of a transaction. Any replica of its folder serves the whole request in one call, at
 // the version that it has applied, and seals the listing. That answer stands if nothing that it covers was written between
@@ -37,8 +42,19 @@ func (g *Gateway) newTurnReader(ctx context.Context, request *quirev1.ReadReques
 func (r *turnReader) readEarly(ctx context.Context) {
 	if !r.isLocal {
 		recent, _ := r.gateway.shards.writes.GetThrough()
-		r.callReplicas(ctx, r.findEquivalentVersion(recent))
+		r.callReplicas(ctx, &r.gateway.readHedger, r.findEquivalentVersion(recent))
 	}
+}
+
+// readAtExpectedVersion waits at the replicas while the previous holder's record is replicated. It reports whether they have
+// reached version in the usual time.
+func (r *turnReader) readAtExpectedVersion(ctx context.Context, version keyspace.Version) bool {
+	ctx, cancel := context.WithTimeout(ctx, max(r.gateway.batcher.duration.GetMean(), r.gateway.expectedReadHedger.GetDelay()+hedge.MinDelay))
+	defer cancel()
+	if r.callReplicas(ctx, &r.gateway.expectedReadHedger, version); r.err != nil {
+		r.response, r.err = nil, nil
+	}
+	return r.response != nil
 }
 
 func (r *turnReader) findEquivalentVersion(snapshot keyspace.Version) keyspace.Version {
@@ -54,7 +70,7 @@ func (r *turnReader) readAtSnapshot(ctx context.Context, snapshot keyspace.Versi
 	if !r.isLocal {
 		minVersion := r.findEquivalentVersion(snapshot)
 		if r.err == nil && r.response.GetSnapshot() < minVersion {
-			r.callReplicas(ctx, minVersion)
+			r.callReplicas(ctx, &g.readHedger, minVersion)
 		}
 		if r.err == nil {
 			r.response.Snapshot = max(r.response.Snapshot, snapshot)
@@ -69,11 +85,14 @@ func (r *turnReader) readAtSnapshot(ctx context.Context, snapshot keyspace.Versi
 	return g.readMetered(ctx, r.memory, r.request, snapshot, r.isLocal, false)
 }
 
-func (r *turnReader) callReplicas(ctx context.Context, minVersion keyspace.Version) {
+func (r *turnReader) callReplicas(ctx context.Context, hedger *hedge.Hedger, minVersion keyspace.Version) {
 	defer startStage(ctx, r.gateway.metrics.readSeconds).stop()
 	request := &gatewaypb.ReplicaReadRequest{Gets: r.request.Gets, Lists: r.request.Lists, MinVersion: minVersion, Principal: getPrincipalName(ctx)}
 	r.memory.freeAllBytes()
-	r.response, r.err = shard.CallReplicas(ctx, r.gateway.config.Shards, r.request.Lists[0].Prefix, func(ctx context.Context, peer *transport.Peer) (*quirev1.ReadResponse, error) {
+	r.response, r.err = shard.CallReplicas(ctx, r.gateway.config.Shards, hedger, r.request.Lists[0].Prefix, func(ctx context.Context, peer *transport.Peer) (*quirev1.ReadResponse, error) {
+		if r.gateway.config.View.GetState().Map.FindNode(peer.GetTarget().NodeID).GetIsVoter() {
+			return readAtVoterMethod.Call(ctx, peer, request)
+		}
 		return readAtReplicaMethod.Call(ctx, peer, request)
 	})
 	if r.err == nil {

@@ -62,7 +62,8 @@ func (g *Gateway) readInTurn(ctx context.Context, request *quirev1.ReadRequest) 
 		id = lease.NewFolderID(g.scopeTurnID(ctx, folder, request.TurnId))
 	}
 	turn := newFolderRequest(ctx, id, folder, request.TurnHoldMs)
-	turn.IsRetry, turn.TimeoutMs = request.TurnRetry, request.TimeoutMs
+	reader := g.newTurnReader(ctx, request)
+	turn.IsRetry, turn.TimeoutMs, turn.AwaitsWrites = request.TurnRetry, request.TimeoutMs, reader.isLocal
 	round := g.config.Sequencer.BeginFolderLease(turn)
 	defer func() {
 		// A caller with a turn id or a ticket ends the turn itself, since a copy of its request may share it.
@@ -70,11 +71,15 @@ func (g *Gateway) readInTurn(ctx context.Context, request *quirev1.ReadRequest) 
 			g.config.Sequencer.ReleaseFolderLease(id, false)
 		}
 	}()
-	reader := g.newTurnReader(ctx, request)
 	if isFirstCall {
 		reader.readEarly(ctx)
 	}
-	grant, err := g.waitForFolder(ctx, round, turn, min(max(time.Duration(request.TurnWaitMs)*time.Millisecond, turnPollInterval), api.MaxTurnWait), isFirstCall)
+	timeout := min(max(time.Duration(request.TurnWaitMs)*time.Millisecond, turnPollInterval), api.MaxTurnWait)
+	grant, err := g.waitForFolder(ctx, round, turn, timeout, isFirstCall)
+	if grant.ExpectedVersion != 0 && !reader.readAtExpectedVersion(ctx, grant.ExpectedVersion) {
+		turn.AwaitsWrites, grant.State = true, lease.FolderWaiting
+		grant, err = g.config.Sequencer.AwaitFolderLease(ctx, turn, grant, timeout)
+	}
 	switch {
 	case err != nil:
 		return nil, err

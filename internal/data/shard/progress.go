@@ -173,22 +173,3 @@ func (r *Replica) isEager() bool {
 	primaryID := r.env.View.GetState().PrimaryID
 	return (primaryID == 0 || primaryID == r.env.NodeID) && r.ranges.Load().tracked.Covers(keyspace.FullRange)
 }
-
-// BeginPrompting implements turn.Replica.
-func (r *Replica) BeginPrompting(prefix string, ended <-chan struct{}) (endPrompting func()) {
-	if r.isEager() {
-		// The feed delays none of this replica's commits.
-		return func() {}
-	}
-	p, own := &r.progress, &prompt{keyRange: keyspace.NewPrefixRange(prefix), ended: ended}
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if p.prompts[own] = struct{}{}; !p.pollPromptRanges.Covers(own.keyRange) {
-		p.promptSignal.Send()
-	}
-	return func() {
-		p.mutex.Lock()
-		defer p.mutex.Unlock()
-		delete(p.prompts, own)
-	}
-}

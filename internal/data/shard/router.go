@@ -135,6 +135,11 @@ func intersectNodes(preferred, other []topology.NodeID) (common []topology.NodeI
 // callReplicas returns the first answer among the candidates. SnapshotTooOld is an answer, since
 // floors follow the log; every other failure becomes Unavailable.
 func callReplicas[T any](ctx context.Context, r *Router, candidates []topology.NodeID, call func(context.Context, *transport.Peer) (T, error)) (T, error) {
+	return hedgeReplicas(ctx, r, &r.hedges, candidates, call)
+}
+
+// hedgeReplicas is callReplicas for calls whose latencies hedger measures.
+func hedgeReplicas[T any](ctx context.Context, r *Router, hedger *hedge.Hedger, candidates []topology.NodeID, call func(context.Context, *transport.Peer) (T, error)) (T, error) {
 	type answer struct {
 		value   T
 		refusal error
@@ -142,7 +147,7 @@ func callReplicas[T any](ctx context.Context, r *Router, candidates []topology.N
 	callContext, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	var isRefused, lacksMemory atomic.Bool
-	first, err := hedge.Run(callContext, &r.hedges, len(candidates), 0, func(ctx context.Context, index int) (answer, error) {
+	first, err := hedge.Run(callContext, hedger, len(candidates), 0, func(ctx context.Context, index int) (answer, error) {
 		if r.refusals.isRefusing(candidates[index]) {
 			isRefused.Store(true)
 			return answer{}, errBacklogged
@@ -173,9 +178,9 @@ func callReplicas[T any](ctx context.Context, r *Router, candidates []topology.N
 }
 
 // CallReplicas returns the first answer of the replicas of key, as a read of the Router would get it. It makes no second round.
-func CallReplicas[T any](ctx context.Context, r *Router, key string, call func(context.Context, *transport.Peer) (T, error)) (T, error) {
+func CallReplicas[T any](ctx context.Context, r *Router, hedger *hedge.Hedger, key string, call func(context.Context, *transport.Peer) (T, error)) (T, error) {
 	shard, _ := r.env.View.GetState().Map.FindShard(key)
-	return callReplicas(ctx, r, r.orderReplicas(shard), call)
+	return hedgeReplicas(ctx, r, hedger, r.orderReplicas(shard), call)
 }
 
 // WaitForLocalVersion returns the version through which the local replica of key is complete, once that is at least minVersion.
@@ -191,7 +196,7 @@ func (r *Router) WaitForLocalVersion(ctx context.Context, key string, minVersion
 // callShard is callReplicas for the shard of key, with retries under the latest map.
 func callShard[T any](ctx context.Context, r *Router, key string, call func(context.Context, *transport.Peer) (T, error)) (answer T, err error) {
 	err = retryUnavailable(ctx, func(bool) (err error) {
-		answer, err = CallReplicas(ctx, r, key, call)
+		answer, err = CallReplicas(ctx, r, &r.hedges, key, call)
 		return err
 	})
 	return answer, err

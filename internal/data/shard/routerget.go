@@ -183,7 +183,11 @@ func (r *Router) getGroup(ctx context.Context, version uint64, group *keyGroup, 
 			olderVersion uint64
 		}
 		first, err := callReplicas(ctx, r, group.candidates, func(ctx context.Context, peer *transport.Peer) (answer, error) {
-			response, err := getMethod.Call(ctx, peer, request)
+			method := getMethod
+			if request.AllowsOlderVersion {
+				method = promptGetMethod
+			}
+			response, err := method.Call(ctx, peer, request)
 			if err != nil {
 				return answer{}, err
 			}

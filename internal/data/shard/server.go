@@ -18,11 +18,13 @@ import (
 const maxResponseBytes = 4 << 20
 
 var (
-	getMethod     = transport.NewMethod[shardpb.GetRequest, shardpb.GetResponse]("shard.Get", transport.LaneRead).WithResponseAdmission()
-	listMethod    = transport.NewMethod[shardpb.ListRequest, shardpb.ListResponse]("shard.List", transport.LaneRead).WithResponseAdmission()
-	probeMethod   = transport.NewMethod[shardpb.ProbeRequest, shardpb.ProbeResponse]("shard.Probe", transport.LaneRead)
-	changesMethod = transport.NewMethod[shardpb.ChangesRequest, shardpb.ChangesResponse]("shard.ReadChanges", transport.LaneBulk).AsLongPoll()
-	exportMethod  = transport.NewMethod[shardpb.ExportRequest, shardpb.ExportResponse]("shard.Export", transport.LaneBulk)
+	getMethod = transport.NewMethod[shardpb.GetRequest, shardpb.GetResponse]("shard.Get", transport.LaneRead).WithResponseAdmission()
+	// promptGetMethod is for commits. The read lane is paced once it is dense.
+	promptGetMethod = transport.NewMethod[shardpb.GetRequest, shardpb.GetResponse]("shard.Get", transport.LaneCommit)
+	listMethod      = transport.NewMethod[shardpb.ListRequest, shardpb.ListResponse]("shard.List", transport.LaneRead).WithResponseAdmission()
+	probeMethod     = transport.NewMethod[shardpb.ProbeRequest, shardpb.ProbeResponse]("shard.Probe", transport.LaneRead)
+	changesMethod   = transport.NewMethod[shardpb.ChangesRequest, shardpb.ChangesResponse]("shard.ReadChanges", transport.LaneBulk).AsLongPoll()
+	exportMethod    = transport.NewMethod[shardpb.ExportRequest, shardpb.ExportResponse]("shard.Export", transport.LaneBulk)
 )
 
 func (r *Replica) registerHandlers() {

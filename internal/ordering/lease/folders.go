@@ -64,7 +64,7 @@ type FolderAnswer struct {
 	State FolderState
 	// Position is 1 for the first waiter. It is also set for a refusal.
 	Position int
-	// Barrier is the number of the last entry that a holder's snapshot must include, or 0.
+	// Barrier is the number of the last admitted record that a holder's snapshot must include, or 0.
 	Barrier uint64
 }
 
@@ -72,7 +72,7 @@ type FolderAnswer struct {
 type FolderEffects struct {
 	// Woken lists the requests that have stopped waiting.
 	Woken []ID
-	// Released lists the held records that now belong to the open entry, in their order.
+	// Released lists the held records that are now admitted, in their order.
 	Released []*Record
 }
 
@@ -141,10 +141,10 @@ type Folders struct {
 	countsByOwner map[uint64]int
 	due           dueHeap
 	ended         [endedFolderSlotCount]endedLease
-	// readerCounts has the consecutive holders that have not written, and lastEntries the last entry that writes.
-	readerCounts, lastEntries folderCache
-	// openEntry is the number of the entry that takes the next record.
-	openEntry uint64
+	// readerCounts has the consecutive holders that have not written, and lastWrites the number of the last record that does.
+	readerCounts, lastWrites folderCache
+	// admittedCount numbers the admitted records.
+	admittedCount uint64
 	// meanHold is a moving average of the time from a grant to the holder's record.
 	meanHold time.Duration
 	// heldBytes is the sum of Record.ByteCount over the held records.
@@ -154,7 +154,7 @@ type Folders struct {
 
 // NewFolders returns a table for capacity holders and waiters. An owner gets at most as many as remain free.
 func NewFolders(capacity int) *Folders {
-	return &Folders{capacity: capacity, leases: map[ID]*folderLease{}, queues: map[FolderHash]*folderQueue{}, countsByOwner: map[uint64]int{}, openEntry: 1}
+	return &Folders{capacity: capacity, leases: map[ID]*folderLease{}, queues: map[FolderHash]*folderQueue{}, countsByOwner: map[uint64]int{}}
 }
 
 // RequestLease adds request, or reports the state of an earlier one with its id.
@@ -231,7 +231,7 @@ func (f *Folders) removeLease(own *folderLease, reason endReason) {
 }
 
 func (f *Folders) grantLease(own *folderLease, now time.Time) {
-	own.grantTime, own.protectionEndTime, own.barrier = now, now.Add(f.getProtection(own)), f.lastEntries.getValue(own.Folder)
+	own.grantTime, own.protectionEndTime, own.barrier = now, now.Add(f.getProtection(own)), f.lastWrites.getValue(own.Folder)
 	own.queue.holder = own
 	f.updateDueTime(own.queue)
 }

@@ -25,7 +25,8 @@ type Record struct {
 	Folders []FolderHash
 	// MayBeHeld is false for a record that must pass all holders.
 	MayBeHeld bool
-	ByteCount int
+	// ChainedCount records follow it as one unit, and ByteCount includes them.
+	ChainedCount, ByteCount int
 	// Payload belongs to the caller.
 	Payload any
 
@@ -34,7 +35,7 @@ type Record struct {
 	blocker *folderLease
 }
 
-// OfferRecord reports whether record belongs to the open entry, ahead of those that it releases. Otherwise it is held,
+// OfferRecord reports whether record is admitted to the log, ahead of those that it releases. Otherwise it is held,
 // and FolderEffects.Released will have it within twice MaxProtection.
 func (f *Folders) OfferRecord(record *Record, now time.Time) (isAdmitted bool) {
 	if own := f.findHolder(record.ID); own != nil {
@@ -48,11 +49,8 @@ func (f *Folders) OfferRecord(record *Record, now time.Time) (isAdmitted bool) {
 	return true
 }
 
-// CloseEntry returns the number of the open entry, and opens the next.
-func (f *Folders) CloseEntry() (number uint64) {
-	f.openEntry++
-	return f.openEntry - 1
-}
+// GetAdmittedCount returns the number of the last admitted record.
+func (f *Folders) GetAdmittedCount() uint64 { return f.admittedCount }
 
 func (f *Folders) findHolder(id ID) *folderLease {
 	if own := f.leases[id]; own != nil && own.queue.holder == own {
@@ -94,7 +92,9 @@ func (f *Folders) holdRecord(record *Record, now time.Time) bool {
 			continue
 		}
 		if record.blocker = holder; own != nil {
-			own.record = record
+			// The holder is not stalled, and its record will follow within a bounded time.
+			own.record, own.protectionEndTime = record, own.grantTime.Add(min(own.Term, MaxProtection))
+			f.updateDueTime(own.queue)
 		}
 		holder.queue.held, f.heldBytes = append(holder.queue.held, record), f.heldBytes+record.ByteCount
 		f.updateDueTime(holder.queue)
@@ -116,11 +116,12 @@ func (l *folderLease) isHeldBehind(other *folderLease) bool {
 	return false
 }
 
-// admitRecord adds record to the open entry. It removes its own lease and those that it will abort, and appends them to formerHolders.
+// admitRecord numbers record. It removes its own lease and those that it will abort, and appends them to formerHolders.
 func (f *Folders) admitRecord(record *Record, formerHolders []*folderLease) []*folderLease {
 	isFutile := f.isFutile(record)
+	f.admittedCount += uint64(1 + record.ChainedCount)
 	for _, folder := range record.Folders {
-		f.lastEntries.setValue(folder, f.openEntry)
+		f.lastWrites.setValue(folder, f.admittedCount)
 		if holder := f.findOtherHolder(folder, record.ID); holder != nil && !isFutile {
 			formerHolders = append(formerHolders, f.removeHolder(holder, endOrdered))
 		}

@@ -104,7 +104,7 @@ func (s *Server) validateRecords(ctx context.Context, runs []certifier.Run, requ
 		}
 		firstHashIndex := len(hashes)
 		hashes = appendWrittenFolders(hashes, c.getFirstRecord())
-		c.folders.Folders = slices.Clip(hashes[firstHashIndex:])
+		c.folders.Folders, c.folders.ChainedCount = slices.Clip(hashes[firstHashIndex:]), len(run.Records)-1
 		for _, record := range run.Records {
 			c.folders.ByteCount += len(record)
 		}
@@ -150,7 +150,7 @@ func (s *Server) appendRecords(ctx context.Context, proposals []*proposal) (stru
 	if len(closed.chains) > 0 {
 		result, err = s.appendEntry(ctx, closed.encodeBody(), &closed.order)
 	}
-	s.leases.endEntry(closed)
+	s.leases.endEntry(closed, result)
 	closed.endProposals(result, err)
 	return struct{}{}, nil
 }

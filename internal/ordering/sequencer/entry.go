@@ -5,14 +5,17 @@ import (
 	"time"
 	"unsafe"
 
+	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/ordering/certifier"
 	"github.com/palisade-docs/quire/internal/ordering/sequencer/sequencerpb"
 )
 
 // entry is the records that the leases have admitted to one log entry.
 type entry struct {
-	// number is that of lease.Folders.
-	number uint64
+	// The entry has the records that lease.Folders has numbered above startNumber, through endNumber.
+	startNumber, endNumber uint64
+	// startVersion is the version before the entry if no record in flight aborts. It is 0 while the entry is open.
+	startVersion keyspace.Version
 	// proposals end with the entry. Until it is closed, it has only those that folder leases have released.
 	proposals []*proposal
 	chains    []*chain
@@ -21,7 +24,9 @@ type entry struct {
 	done chan struct{}
 }
 
-func newEntry(number uint64) *entry { return &entry{number: number, done: make(chan struct{})} }
+func newEntry(startNumber uint64) *entry {
+	return &entry{startNumber: startNumber, done: make(chan struct{})}
+}
 
 func (t *leaseTable) getOpenEntry() *entry { return t.entries[len(t.entries)-1] }
 
@@ -60,7 +65,12 @@ func (t *leaseTable) closeEntry(proposals []*proposal, leaderTime *sequencerpb.L
 		}
 	}
 	t.scheduleFolderAdvance()
-	t.entries = append(t.entries, newEntry(folders.CloseEntry()+1))
+	if open.startVersion = t.getVersion(); len(t.entries) > 1 {
+		previous := t.entries[len(t.entries)-2]
+		open.startVersion = previous.startVersion + open.startNumber - previous.startNumber
+	}
+	open.endNumber = folders.GetAdmittedCount()
+	t.entries = append(t.entries, newEntry(open.endNumber))
 	if open.order.predecessor = t.lastHolderAppend; hasHolder || len(t.admittedIDs) > previousCount {
 		open.order.appended = make(chan struct{})
 		t.lastHolderAppend = open.order.appended
@@ -100,13 +110,29 @@ func (t *leaseTable) passRangeGate(own *proposal, c *chain) bool {
 	return isAdmitted
 }
 
-// endEntry takes an entry that is applied or lost.
-func (t *leaseTable) endEntry(ended *entry) {
+// endEntry takes an entry that is applied, or lost with a nil result.
+func (t *leaseTable) endEntry(ended *entry, result *certifier.Result) {
 	ended.order.releaseSuccessors()
 	close(ended.done)
 	t.appendMutex.Lock()
 	defer t.appendMutex.Unlock()
-	t.entries = slices.DeleteFunc(t.entries, func(other *entry) bool { return other == ended })
+	index := slices.Index(t.entries, ended)
+	if result != nil && result.Version != 0 {
+		for _, later := range t.entries[index+1 : len(t.entries)-1] {
+			later.startVersion = result.Version + later.startNumber - ended.endNumber
+		}
+	}
+	t.entries = slices.Delete(t.entries, index, index+1)
+}
+
+// findEntry returns the last entry that has not ended and that begins at or before the record with number, or nil. It requires appendMutex.
+func (t *leaseTable) findEntry(number uint64) *entry {
+	for _, candidate := range slices.Backward(t.entries) {
+		if candidate.startNumber < number {
+			return candidate
+		}
+	}
+	return nil
 }
 
 func (e *entry) encodeBody() []byte {

@@ -17,12 +17,13 @@ type FolderGrant struct {
 	State lease.FolderState
 	// Position is that in the queue, or 0 for a waiter whose predecessor is being decided.
 	Position int
-	// Snapshot is fresh. For a holder it includes the records before the grant.
-	Snapshot keyspace.Version
+	// Snapshot is fresh. For a holder it includes the records before the grant, unless ExpectedVersion is set.
+	// That version will include them, and is reached late or never if a record aborts.
+	Snapshot, ExpectedVersion keyspace.Version
 }
 
 func newFolderGrant(answer *sequencerpb.FolderAnswer, snapshot keyspace.Version) FolderGrant {
-	return FolderGrant{State: lease.FolderState(answer.GetState()), Position: int(answer.GetPosition()), Snapshot: snapshot}
+	return FolderGrant{State: lease.FolderState(answer.GetState()), Position: int(answer.GetPosition()), Snapshot: snapshot, ExpectedVersion: answer.GetExpectedVersion()}
 }
 
 // BeginFolderLease is BeginReadVersion, with request in the same call.

@@ -142,15 +142,21 @@ func decodeFolderRequest(message *sequencerpb.FolderRequest, now time.Time) leas
 	return request
 }
 
-// findEntry returns the entry with number if that is open or in flight, and else nil. It requires appendMutex.
-func (t *leaseTable) findEntry(number uint64) *entry {
-	if index := slices.IndexFunc(t.entries, func(other *entry) bool { return other.number == number }); index >= 0 {
-		return t.entries[index]
+// answerRequest also returns the entry for which a holder must wait. It requires appendMutex.
+func (t *leaseTable) answerRequest(request lease.FolderRequest, awaitsWrites bool, now time.Time, message *sequencerpb.FolderAnswer) (awaited *entry) {
+	answer := t.folders.table.RequestLease(request, now)
+	switch pending := t.findEntry(answer.Barrier); {
+	case pending == nil:
+	case awaitsWrites || pending.startVersion == 0:
+		answer.State, awaited = lease.FolderWaiting, pending
+	default:
+		message.ExpectedVersion = pending.startVersion + answer.Barrier - pending.startNumber
 	}
-	return nil
+	message.State, message.Position = uint32(answer.State), uint32(answer.Position)
+	return awaited
 }
 
-// requestFolders answers the requests of a read round. Every later version of this voter is a snapshot for those that it grants.
+// requestFolders answers the requests of a read round. The caller reads the version afterward.
 func (t *leaseTable) requestFolders(requests []*sequencerpb.FolderRequest) (answers []*sequencerpb.FolderAnswer) {
 	if len(requests) == 0 {
 		return nil
@@ -160,49 +166,39 @@ func (t *leaseTable) requestFolders(requests []*sequencerpb.FolderRequest) (answ
 		for index, request := range requests {
 			if answers[index] = &messages[index]; request.IsRelease {
 				folders.ReleaseLease(lease.ID(request.Id), request.IsReader, now)
-				continue
+			} else {
+				t.answerRequest(decodeFolderRequest(request, now), request.AwaitsWrites, now, answers[index])
 			}
-			answer := folders.RequestLease(decodeFolderRequest(request, now), now)
-			if answer.Barrier != 0 && t.findEntry(answer.Barrier) != nil {
-				answer.State = lease.FolderWaiting
-			}
-			answers[index].State, answers[index].Position = uint32(answer.State), uint32(answer.Position)
 		}
 	})
 	return answers
 }
 
 // waitForFolder is requestFolders for one request, which waits for as long as that permits.
-func (t *leaseTable) waitForFolder(ctx context.Context, message *sequencerpb.FolderRequest) lease.FolderAnswer {
+func (t *leaseTable) waitForFolder(ctx context.Context, message *sequencerpb.FolderRequest) *sequencerpb.FolderAnswer {
 	request := decodeFolderRequest(message, time.Now())
 	timeout := time.NewTimer(time.Until(request.WaitEndTime))
 	defer timeout.Stop()
 	for {
-		var answer lease.FolderAnswer
-		var wakeup chan struct{}
-		t.updateFolders(func(folders *lease.Folders, now time.Time) {
-			if answer = folders.RequestLease(request, now); answer.State == lease.FolderWaiting {
-				if wakeup = t.folders.wakeups[request.ID]; wakeup == nil {
-					wakeup = make(chan struct{})
-					t.folders.wakeups[request.ID] = wakeup
-				}
-			} else if barrier := t.findEntry(answer.Barrier); barrier != nil {
-				wakeup = barrier.done
+		answer, wakeup := &sequencerpb.FolderAnswer{}, chan struct{}(nil)
+		t.updateFolders(func(_ *lease.Folders, now time.Time) {
+			if awaited := t.answerRequest(request, message.AwaitsWrites, now, answer); awaited != nil {
+				wakeup = awaited.done
+			} else if wakeup = t.folders.wakeups[request.ID]; wakeup == nil && answer.State == uint32(lease.FolderWaiting) {
+				wakeup = make(chan struct{})
+				t.folders.wakeups[request.ID] = wakeup
 			}
 		})
-		if wakeup == nil {
+		if answer.State != uint32(lease.FolderWaiting) {
 			return answer
 		}
 		select {
 		case <-wakeup:
-			if answer.State == lease.FolderGranted {
-				return answer
-			}
-			continue
 		case <-timeout.C:
+			return answer
 		case <-ctx.Done():
+			return answer
 		}
-		return lease.FolderAnswer{State: lease.FolderWaiting, Position: answer.Position}
 	}
 }
 
@@ -213,6 +209,6 @@ func (s *Server) awaitFolder(ctx context.Context, request *sequencerpb.FolderReq
 	}
 	answer := s.leases.waitForFolder(ctx, request)
 	position := s.buildPosition(s.machine.GetVersion(), 0)
-	position.Folders = []*sequencerpb.FolderAnswer{{State: uint32(answer.State), Position: uint32(answer.Position)}}
+	position.Folders = []*sequencerpb.FolderAnswer{answer}
 	return position, s.checkVersions()
 }

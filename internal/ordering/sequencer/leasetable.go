@@ -67,7 +67,7 @@ type leaseWait struct {
 
 // newLeaseTable calls requestEntry when records are waiting for the next call of closeEntry.
 func newLeaseTable(memoryBytes int64, getVersion func() keyspace.Version, requestEntry func()) *leaseTable {
-	t := &leaseTable{getVersion: getVersion, requestEntry: requestEntry, waits: map[lease.ID]*leaseWait{}, entries: []*entry{newEntry(1)}}
+	t := &leaseTable{getVersion: getVersion, requestEntry: requestEntry, waits: map[lease.ID]*leaseWait{}, entries: []*entry{newEntry(0)}}
 	t.folders.capacity = int(memoryBytes / leaseMemoryDivisor / folderLeaseBytes)
 	t.memory.Name, t.memory.Capacity = "range lease bytes", min(memoryBytes/leaseMemoryDivisor, maxLeaseTableBytes)
 	return t

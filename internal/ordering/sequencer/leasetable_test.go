@@ -34,7 +34,7 @@ func TestAppendsObeyLeasesWithoutWaitingForAScan(t *testing.T) {
 		if synctest.Wait(); len(versions) > 0 {
 			t.Error("the next holder got its version before the earlier append had ended")
 		}
-		table.endEntry(closed)
+		table.endEntry(closed, nil)
 		<-versions
 		table.endLease(2)
 	})

@@ -249,8 +249,10 @@ type FolderRequest struct {
 	TimeoutMs uint32 `protobuf:"varint,6,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
 	IsRetry   bool   `protobuf:"varint,7,opt,name=is_retry,json=isRetry,proto3" json:"is_retry,omitempty"`
 	// The request ends the lease id instead.
-	IsRelease     bool `protobuf:"varint,8,opt,name=is_release,json=isRelease,proto3" json:"is_release,omitempty"`
-	IsReader      bool `protobuf:"varint,9,opt,name=is_reader,json=isReader,proto3" json:"is_reader,omitempty"`
+	IsRelease bool `protobuf:"varint,8,opt,name=is_release,json=isRelease,proto3" json:"is_release,omitempty"`
+	IsReader  bool `protobuf:"varint,9,opt,name=is_reader,json=isReader,proto3" json:"is_reader,omitempty"`
+	// The holder counts as waiting until the leader has applied the records before its grant, and gets no expected_version.
+	AwaitsWrites  bool `protobuf:"varint,10,opt,name=awaits_writes,json=awaitsWrites,proto3" json:"awaits_writes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -348,13 +350,22 @@ func (x *FolderRequest) GetIsReader() bool {
 	return false
 }
 
-// FolderAnswer has the fields of lease.FolderAnswer. A lease counts as waiting until the leader has applied its barrier.
+func (x *FolderRequest) GetAwaitsWrites() bool {
+	if x != nil {
+		return x.AwaitsWrites
+	}
+	return false
+}
+
+// FolderAnswer has the fields of lease.FolderAnswer.
 type FolderAnswer struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	State         uint32                 `protobuf:"varint,1,opt,name=state,proto3" json:"state,omitempty"`
-	Position      uint32                 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	State    uint32                 `protobuf:"varint,1,opt,name=state,proto3" json:"state,omitempty"`
+	Position uint32                 `protobuf:"varint,2,opt,name=position,proto3" json:"position,omitempty"`
+	// Set while records before the grant are in flight. This version will include them. It is reached late or never if a record aborts.
+	ExpectedVersion uint64 `protobuf:"varint,3,opt,name=expected_version,json=expectedVersion,proto3" json:"expected_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *FolderAnswer) Reset() {
@@ -397,6 +408,13 @@ func (x *FolderAnswer) GetState() uint32 {
 func (x *FolderAnswer) GetPosition() uint32 {
 	if x != nil {
 		return x.Position
+	}
+	return 0
+}
+
+func (x *FolderAnswer) GetExpectedVersion() uint64 {
+	if x != nil {
+		return x.ExpectedVersion
 	}
 	return 0
 }
@@ -1219,7 +1237,7 @@ const file_internal_ordering_sequencer_sequencerpb_sequencer_proto_rawDesc = "" 
 	"\x10folder_lease_ids\x18\v \x03(\x06R\x0efolderLeaseIds\x1a;\n" +
 	"\rLeaseIdsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\rR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01J\x04\b\x01\x10\x04\"\xf5\x01\n" +
+	"\x05value\x18\x02 \x01(\x06R\x05value:\x028\x01J\x04\b\x01\x10\x04\"\x9a\x02\n" +
 	"\rFolderRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x16\n" +
 	"\x06folder\x18\x02 \x01(\tR\x06folder\x12\x14\n" +
@@ -1231,10 +1249,13 @@ const file_internal_ordering_sequencer_sequencerpb_sequencer_proto_rawDesc = "" 
 	"\bis_retry\x18\a \x01(\bR\aisRetry\x12\x1d\n" +
 	"\n" +
 	"is_release\x18\b \x01(\bR\tisRelease\x12\x1b\n" +
-	"\tis_reader\x18\t \x01(\bR\bisReader\"@\n" +
+	"\tis_reader\x18\t \x01(\bR\bisReader\x12#\n" +
+	"\rawaits_writes\x18\n" +
+	" \x01(\bR\fawaitsWrites\"k\n" +
 	"\fFolderAnswer\x12\x14\n" +
 	"\x05state\x18\x01 \x01(\rR\x05state\x12\x1a\n" +
-	"\bposition\x18\x02 \x01(\rR\bposition\"\xc2\x02\n" +
+	"\bposition\x18\x02 \x01(\rR\bposition\x12)\n" +
+	"\x10expected_version\x18\x03 \x01(\x04R\x0fexpectedVersion\"\xc2\x02\n" +
 	"\fLeaseRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\rR\x04kind\x12?\n" +
