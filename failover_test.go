@@ -67,6 +67,8 @@ func TestFolderTransactionTakesTwoCallsToOneGateway(t *testing.T) {
 			requireEqual(t, "gateway of the commit", calls[1].gatewayIndex, calls[0].gatewayIndex)
 			requireEqual(t, "snapshot in the id", keyspace.GetEmbeddedSnapshot(result.ID), mockSnapshot)
 			usedGateways[calls[0].gatewayIndex] = true
+			// The gateways rotate with the time.
+			time.Sleep(time.Millisecond)
 		}
 		requireEqual(t, "gateways used", len(usedGateways), 3)
 	})
@@ -115,6 +117,7 @@ func TestFailedGatewayIsAvoidedUntilItRecovers(t *testing.T) {
 					_, err := runFolderTransaction(t.Context(), client, number)
 					requireNoError(t, err)
 					usedGateways[mock.takeCalls()[0].gatewayIndex] = true
+					time.Sleep(time.Millisecond)
 				}
 				requireEqual(t, "gateways used after the recovery", len(usedGateways), 3)
 			})

@@ -35,12 +35,17 @@ func runWithSeparateRoles(t *testing.T, test func(f *separatedFixture)) {
 }
 
 func runWithSeparateRolesAndOptions(t *testing.T, options quire.InitOptions, test func(f *separatedFixture)) {
+	runWithConfiguredRoles(t, options, func(*node.Config) {}, test)
+}
+
+func runWithConfiguredRoles(t *testing.T, options quire.InitOptions, configureNode func(*node.Config), test func(f *separatedFixture)) {
 	options.FaultTolerance = new(1)
 	synctest.Test(t, func(t *testing.T) {
 		cluster := testcluster.Start(t, testcluster.Options{
 			NodeCount: len(separateMachines.roles), Init: options,
 			ConfigureNode: func(index int, config *node.Config) {
 				config.Role = separateMachines.roles[index]
+				configureNode(config)
 			},
 		})
 		cluster.Network.SetDelay(roundTrip/2, 0)

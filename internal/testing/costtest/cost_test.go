@@ -102,14 +102,14 @@ func TestCommitCostsStayBounded(t *testing.T) {
 		limits         map[string]float64
 	}{
 		"three nodes": {make([]string, 3), 1, map[string]float64{
-			"messages": 9, "bytes": 12_000, "syncs": 1, readMethod: 2.4, "gateway.EndCommit": 0.1,
+			"messages": 9, "bytes": 12_000, "syncs": 1, readMethod: 2.4, "sequencer.AwaitFolder": 0.15, "sequencer.AwaitRecord": 0.15,
 			"allocations": 500, "log bytes": 7000, "journal bytes": 400,
 		}},
 		"separate roles": {
 			slices.Concat(slices.Repeat([]string{placement.RoleVoter}, 5), slices.Repeat([]string{placement.RoleGateway}, 4), slices.Repeat([]string{placement.RoleStorage}, 9)),
 			2, map[string]float64{
-				"messages": 26, "bytes": 27_000, "syncs": 4.6, readMethod: 2.4, "gateway.EndCommit": 0.1, "sequencer.ReadPosition": 1.1, "consensus.Raft.v1": 4.8,
-				"allocations": 1050, "feed.Frame bytes": 5000, "blob.Push bytes": 4600, "feed.Subscribe bytes": 150,
+				"messages": 26, "bytes": 32_000, "syncs": 4.6, readMethod: 2.4, "sequencer.AwaitFolder": 0.15, "sequencer.AwaitRecord": 0.15, "sequencer.ReadPosition": 1.4, "consensus.Raft.v1": 4.8,
+				"allocations": 1120, "feed.Frame bytes": 5000, "blob.Push bytes": 4600, "feed.Subscribe bytes": 150,
 				"log bytes": 17_500, "journal bytes": 3200,
 				"statistics.Report": 0.045, "feed.Fetch": 0.02,
 			},

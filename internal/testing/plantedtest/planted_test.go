@@ -240,23 +240,68 @@ var defects = []defect{
 	},
 	{
 		"propose_before_destination_check",
-		"gateway/submit.go", "otherKeys), checkPrepareDeadline(ctx)); err != nil {", "otherKeys), checkPrepareDeadline(ctx)); false {",
+		"gateway/submit.go", "err != nil || slices.ContainsFunc(entries, object.Entry.Exists)", "err != nil || slices.ContainsFunc(entries[:0], object.Entry.Exists)",
 		"gateway", "TestMovesAreResolvedFromTheListing", `expected already_exists`,
 	},
 	{
 		"grant_turn_at_stale_snapshot",
-		"../turn.go", "readAtHome := s.pollHome", "request.MinSnapshot = 1; readAtHome := s.pollHome",
+		"gateway/turnreader.go", "return r.gateway.shards.writes.FindEquivalentVersion(snapshot, r.folders...)", "return 1",
 		"gateway", "TestNoAttemptOfTransactReadsAStaleSnapshot", `stale`,
 	},
 	{
 		"grant_turn_at_stale_snapshot_under_faults",
-		"../turn.go", "readAtHome := s.pollHome", "request.MinSnapshot = 1; readAtHome := s.pollHome",
+		"gateway/turnreader.go", "return r.gateway.shards.writes.FindEquivalentVersion(snapshot, r.folders...)", "return 1",
 		"testing/faulttest", "TestRandomFaults/^nodes=[35],", `(current_reads|fresh_snapshot): line`,
 	},
 	{
-		"keep_stale_answer_of_home",
-		"rpc/api/freshness.go", " || response.Snapshot < f.EquivalentVersion", "",
-		"gateway", "TestHomeThatIsBehindReadsAgain/^home$", `stale`,
+		"keep_stale_answer_of_replica",
+		"gateway/turnreader.go", "r.response.GetSnapshot() < minVersion", "r.response == nil",
+		"gateway", "TestReplicaThatIsBehindReadsAgain/^discovery$", `stale`,
+	},
+	{
+		"trust_absence_at_old_version",
+		"gateway/submit.go", "item.AbsentKeyMask, item.AbsenceVersion = keyMask, version", "_ = keyMask",
+		"gateway", "TestDestinationIsCheckedAtAReplicaThatIsBehind/destination_written", `expected already_exists`,
+	},
+	{
+		"propose_after_unconfirmed_absence",
+		"gateway/submit.go", "err = g.checkDestinationsExactly(ctx, attempt)", "",
+		"gateway", "TestDestinationIsCheckedAtAReplicaThatIsBehind/destination_written", `expected already_exists`,
+	},
+	{
+		"send_absence_check_to_old_leader",
+		"gateway/submit.go", "< release.ClusterVersion7", "< release.ClusterVersion6",
+		"gateway", "TestDestinationIsCheckedAtAReplicaThatIsBehind/before_finalization", `needsReplicas true`,
+	},
+	{
+		"confirm_absence_below_history",
+		"ordering/certifier/absence.go", "version >= history.floor && ", "",
+		"ordering/certifier", "TestAbsenceIsNotConfirmedWithoutEvidence", `trimmed history`,
+	},
+	{
+		"confirm_absence_at_foreign_version",
+		"ordering/certifier/absence.go", "version >= m.GetWatermarks().LastGapEnd && ", "",
+		"ordering/certifier", "TestAbsenceIsNotConfirmedWithoutEvidence", `foreign version`,
+	},
+	{
+		"confirm_absence_before_snapshot",
+		"ordering/certifier/absence.go", " && record.GetSnapshot() <= history.version", "",
+		"ordering/certifier", "TestAbsenceIsNotConfirmedWithoutEvidence", `unapplied snapshot`,
+	},
+	{
+		"refuse_resend_with_unconfirmed_absence",
+		"ordering/sequencer/propose.go", "*decision = Decision{Err: errResendUnchecked}", "_ = errResendUnchecked",
+		"ordering/sequencer", "TestResendWithAnUnconfirmedAbsenceHasAnUnknownOutcome", `expected outcome_unknown`,
+	},
+	{
+		"refuse_held_record",
+		"ordering/sequencer/propose.go", "if decision.Err != nil && !errcode", "if false && !errcode",
+		"ordering/sequencer", "TestUnreachableHeldRecordHasAnUnknownOutcome", `expected outcome_unknown`,
+	},
+	{
+		"append_held_record_after_deadline",
+		"ordering/sequencer/entry.go", "released.meetsDeadline(leaderTime) && ", "",
+		"ordering/sequencer", "TestHeldRecordIsNotAppendedAfterItsDeadline", `expected no commit`,
 	},
 	{
 		"confirm_changed_snapshot",

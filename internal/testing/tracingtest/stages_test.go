@@ -111,7 +111,7 @@ func TestLongestStageNamesTheDelay(t *testing.T) {
 		time.Sleep(delay / 2)
 		stages := f.traceFolderTransaction(t, 0)
 		holder.Wait()
-		checkStage(stages, "gateway.turn", true)
+		checkStage(stages, "sequencer.AwaitFolder", true)
 	})
 }
 

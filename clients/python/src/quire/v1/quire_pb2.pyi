@@ -108,7 +108,7 @@ class List(_message.Message):
     def __init__(self, prefix: _Optional[str] = ..., recursive: _Optional[bool] = ..., start: _Optional[bytes] = ..., limit: _Optional[int] = ..., packed: _Optional[bool] = ...) -> None: ...
 
 class ReadResponse(_message.Message):
-    __slots__ = ("snapshot", "gets", "lists", "turn_ticket", "turn_pending", "may_be_stale", "turn_refusal", "is_forwarded", "is_node_slow", "primary_node_id", "read_window_ms", "history_snapshot", "read_ticket")
+    __slots__ = ("snapshot", "gets", "lists", "turn_ticket", "turn_pending", "may_be_stale", "turn_refusal", "is_node_slow", "primary_node_id", "read_window_ms", "history_snapshot", "read_ticket")
     SNAPSHOT_FIELD_NUMBER: _ClassVar[int]
     GETS_FIELD_NUMBER: _ClassVar[int]
     LISTS_FIELD_NUMBER: _ClassVar[int]
@@ -116,7 +116,6 @@ class ReadResponse(_message.Message):
     TURN_PENDING_FIELD_NUMBER: _ClassVar[int]
     MAY_BE_STALE_FIELD_NUMBER: _ClassVar[int]
     TURN_REFUSAL_FIELD_NUMBER: _ClassVar[int]
-    IS_FORWARDED_FIELD_NUMBER: _ClassVar[int]
     IS_NODE_SLOW_FIELD_NUMBER: _ClassVar[int]
     PRIMARY_NODE_ID_FIELD_NUMBER: _ClassVar[int]
     READ_WINDOW_MS_FIELD_NUMBER: _ClassVar[int]
@@ -129,13 +128,12 @@ class ReadResponse(_message.Message):
     turn_pending: bool
     may_be_stale: bool
     turn_refusal: str
-    is_forwarded: bool
     is_node_slow: bool
     primary_node_id: int
     read_window_ms: int
     history_snapshot: int
     read_ticket: bytes
-    def __init__(self, snapshot: _Optional[int] = ..., gets: _Optional[_Iterable[_Union[GetResult, _Mapping]]] = ..., lists: _Optional[_Iterable[_Union[ListResult, _Mapping]]] = ..., turn_ticket: _Optional[int] = ..., turn_pending: _Optional[bool] = ..., may_be_stale: _Optional[bool] = ..., turn_refusal: _Optional[str] = ..., is_forwarded: _Optional[bool] = ..., is_node_slow: _Optional[bool] = ..., primary_node_id: _Optional[int] = ..., read_window_ms: _Optional[int] = ..., history_snapshot: _Optional[int] = ..., read_ticket: _Optional[bytes] = ...) -> None: ...
+    def __init__(self, snapshot: _Optional[int] = ..., gets: _Optional[_Iterable[_Union[GetResult, _Mapping]]] = ..., lists: _Optional[_Iterable[_Union[ListResult, _Mapping]]] = ..., turn_ticket: _Optional[int] = ..., turn_pending: _Optional[bool] = ..., may_be_stale: _Optional[bool] = ..., turn_refusal: _Optional[str] = ..., is_node_slow: _Optional[bool] = ..., primary_node_id: _Optional[int] = ..., read_window_ms: _Optional[int] = ..., history_snapshot: _Optional[int] = ..., read_ticket: _Optional[bytes] = ...) -> None: ...
 
 class GetResult(_message.Message):
     __slots__ = ("object", "body")
@@ -525,12 +523,16 @@ class ConfirmSnapshotResponse(_message.Message):
     def __init__(self, snapshot: _Optional[int] = ...) -> None: ...
 
 class EndTurnRequest(_message.Message):
-    __slots__ = ("ticket", "is_abandoned")
+    __slots__ = ("ticket", "is_abandoned", "name", "turn_id")
     TICKET_FIELD_NUMBER: _ClassVar[int]
     IS_ABANDONED_FIELD_NUMBER: _ClassVar[int]
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    TURN_ID_FIELD_NUMBER: _ClassVar[int]
     ticket: int
     is_abandoned: bool
-    def __init__(self, ticket: _Optional[int] = ..., is_abandoned: _Optional[bool] = ...) -> None: ...
+    name: str
+    turn_id: int
+    def __init__(self, ticket: _Optional[int] = ..., is_abandoned: _Optional[bool] = ..., name: _Optional[str] = ..., turn_id: _Optional[int] = ...) -> None: ...
 
 class EndTurnResponse(_message.Message):
     __slots__ = ()
