@@ -48,7 +48,7 @@ func newFolderLoad(b *testing.B, objectCount int) (*folderLoad, *Set) {
 		all = append(all, load.newManifestBinding(folder))
 	}
 	slices.SortFunc(all, func(a, b Binding) int { return strings.Compare(a.Key, b.Key) })
-	loader := NewLoader(load.version)
+	loader := NewLoader(nil, load.version)
 	for _, binding := range all {
 		loader.Add(binding)
 	}

@@ -12,23 +12,28 @@ func (s *Set) Clip(keyRange keyspace.Range) *Set { return s.NewClippedLoader(key
 
 // NewClippedLoader returns the Loader behind Clip. The caller may add keys above those of s.
 func (s *Set) NewClippedLoader(keyRange keyspace.Range) *Loader {
-	loader := NewLoader(s.through)
-	(&View{root: s.root, keyRange: keyRange}).visitLeaves("", leafVisitor{prefetchLeaves: func([]*node) {}, visitSlots: func(leaf *node, start, end int) bool {
-		if end > start && end-start == len(leaf.getSlots()) {
-			loader.packer.shareLeaf(leaf)
-			loader.packer.leafBytes += leaf.getMemoryBytes()
-			return true
-		}
-		for slot := start; slot < end; slot++ {
-			loader.Add(leaf.getEntry(slot).GetBinding())
-		}
-		return true
-	}})
+	loader := NewLoader(s.cache, s.through)
+	loader.addSubtree(s.root, keyspace.FullRange, keyRange)
 	return loader
 }
 
-// GetReplacedBytes returns an upper bound of the memory that the changes of the lineage have replaced, through s.
-func (s *Set) GetReplacedBytes() int64 { return s.lineageBytes }
+// addSubtree loads only the pages at the ends of keyRange.
+func (l *Loader) addSubtree(subtree *node, subtreeRange, keyRange keyspace.Range) {
+	if subtree.branch != nil {
+		for index, last := subtree.branch.findChild(keyRange.Start), subtree.branch.findChild(keyRange.End); index <= last; index++ {
+			l.addSubtree(subtree.branch.children[index], subtree.branch.getChildRange(index, subtreeRange), keyRange)
+		}
+		return
+	}
+	start, end := subtree.findSlots(subtreeRange, keyRange)
+	if end > start && end-start == len(subtree.getSlots()) {
+		l.packer.shareLeaf(subtree, subtreeRange.Start)
+		return
+	}
+	for slot := start; slot < end; slot++ {
+		l.Add(subtree.getEntry(slot).GetBinding())
+	}
+}
 
 // pruneView returns a View equal to v that refers only to the leaves of its range. The root of v keeps those of the whole Set in memory.
 func (v *View) pruneView() *View {

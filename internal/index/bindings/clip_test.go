@@ -10,7 +10,7 @@ import (
 func TestClippedSetAndItsSourceAdvanceIndependently(t *testing.T) {
 	for seed := range uint64(20) {
 		source := newGenerator(seed)
-		original := NewLoader(1).Finish().Apply(source.generateCommit(keyspace.Range{}, 1<<(seed%13)), source.version)
+		original := NewLoader(selectCache(seed), 1).Finish().Apply(source.generateCommit(keyspace.Range{}, 1<<(seed%13)), source.version)
 		keyRange, derived := source.drawRange(), newGenerator(seed+100)
 		derived.version, derived.state = source.version, maps.Clone(source.state)
 		maps.DeleteFunc(derived.state, func(key string, _ Binding) bool { return !keyRange.Contains(key) })

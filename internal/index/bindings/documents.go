@@ -5,7 +5,6 @@ import (
 
 	"github.com/RoaringBitmap/roaring/v2"
 
-	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/index/documentset"
 )
 
@@ -14,6 +13,8 @@ const (
 	containerBits = 16
 	// minDenseCount is the number of documents from which a dense bitset beats sorting.
 	minDenseCount = 256
+	// maxBatchCount bounds the documents that are listed at a time for a bitmap.
+	maxBatchCount = 1 << 17
 )
 
 // DocumentSet is the multiset of the documents that are bound to some keys.
@@ -25,10 +26,14 @@ type DocumentSet struct {
 
 // GetDocuments returns the documents of the keys in the view. The caller must not modify them.
 func (v *View) GetDocuments() DocumentSet {
-	v.documentsOnce.Do(func() {
-		v.documents = DocumentSet{Documents: documentset.NewSet(v.totals.Count), ExtraCounts: map[uint32]uint32{}}
-		v.documents.addDocuments(v)
-	})
+	v.documentsMutex.Lock()
+	defer v.documentsMutex.Unlock()
+	if v.documents.Documents == nil {
+		// A lost page panics, and must not leave a part of the documents for the next caller.
+		collected := DocumentSet{Documents: documentset.NewSet(v.totals.Count), ExtraCounts: map[uint32]uint32{}}
+		collected.addDocuments(v)
+		v.documents = collected
+	}
 	return v.documents
 }
 
@@ -41,21 +46,17 @@ func (s DocumentSet) addDocuments(view *View) {
 }
 
 // BuildDocumentBitmap returns the documents of the keys in the view, for set operations.
-func (v *View) BuildDocumentBitmap() *roaring.Bitmap { return buildBitmap(v.listDocuments()) }
-
-func (v *View) listDocuments() []uint32 {
-	documents := make([]uint32, 0, sumTotals(v.root, keyspace.FullRange, v.keyRange).Count)
+func (v *View) BuildDocumentBitmap() *roaring.Bitmap {
+	var buffer [maxSlotCount]uint32
+	documents, batch := roaring.New(), make([]uint32, 0, min(v.root.totals.Count, maxBatchCount))
 	v.visitRecords("", func(leaf *node, start, end int) bool {
-		listed, records := documents, leaf.records
-		for _, index := range leaf.slots[start:end] {
-			if document := records[index].document; document != 0 {
-				listed = append(listed, document)
-			}
+		if len(batch)+end-start > maxBatchCount {
+			documents, batch = roaring.Or(documents, buildBitmap(batch)), batch[:0]
 		}
-		documents = listed
+		batch = append(batch, Span{leaf, start, end}.listTextDocuments(&buffer)...)
 		return true
 	})
-	return documents
+	return roaring.Or(documents, buildBitmap(batch))
 }
 
 // buildBitmap reorders documents. A long list is first distributed by roaring container, so

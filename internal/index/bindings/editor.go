@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/index/paging"
 )
 
 // maxMergedCount is the most entries that a repack combines from two adjacent leaves.
@@ -34,8 +35,8 @@ type pathStep struct {
 	childIndex int
 }
 
-func newEditor(root *node, lineageID uint64) *editor {
-	return &editor{packer: packer{editorID: lastID.Add(1), lineageID: lineageID}, root: root}
+func newEditor(cache *paging.Cache, root *node, lineageID uint64) *editor {
+	return &editor{packer: packer{cache: cache, editorID: lastID.Add(1), lineageID: lineageID}, root: root}
 }
 
 func (e *editor) applyChange(change *Change) {
@@ -121,7 +122,7 @@ func (e *editor) addTotals(count, bytes uint64) {
 // canAppend reports whether lineageID may add entryCount entries of byteCount bytes to the leaf without a repack.
 func (n *node) canAppend(lineageID uint64, entryCount, byteCount int) bool {
 	return n.lineageID == lineageID && int(n.totals.Count)+entryCount <= maxSlotCount &&
-		len(n.records)+entryCount <= cap(n.records) && len(n.data)+byteCount <= cap(n.data)
+		int(n.recordCount)+entryCount <= int(n.recordCapacity) && int(n.dataBytes)+byteCount <= int(n.dataCapacity)
 }
 
 func (e *editor) putBinding(binding *Binding) {
@@ -133,7 +134,11 @@ func (e *editor) putBinding(binding *Binding) {
 	}
 	slot, isFound := leaf.findSlot(binding.Key)
 	directory, name := splitKey(binding.Key)
-	leaf.appendEntry(leaf.internDirectory(slot, directory), name, binding)
+	leaf.buffer.Modify(func(buffer []byte) {
+		contents := leaf.viewPage(buffer)
+		contents.appendEntry(contents.internDirectory(leaf.slots[max(slot-1, 0):min(slot+1, int(leaf.totals.Count))], directory), name, binding)
+		leaf.recordCount, leaf.dataBytes = uint8(len(contents.records)), uint16(len(contents.data))
+	})
 	if leaf.isFork {
 		leaf.privateRecordCount++
 	}
@@ -143,30 +148,31 @@ func (e *editor) putBinding(binding *Binding) {
 		copy(leaf.slots[slot+1:], leaf.getSlots()[slot:])
 		e.addTotals(1, binding.Size)
 	}
-	leaf.slots[slot] = uint8(len(leaf.records) - 1)
+	leaf.slots[slot] = leaf.recordCount - 1
 }
 
 // forkPage copies the leaf's page for a replay, with room for an entry of entryBytes. Unlike a repack, it keeps the
 // filter and the name index. It returns false if the page has reached a limit of its format.
 func (e *editor) forkPage(entryBytes int) bool {
 	leaf := e.leaf
-	byteCount, recordCount := len(leaf.data)+minSpareRecordCount*entryBytes, len(leaf.records)+minSpareRecordCount
+	byteCount, recordCount := int(leaf.dataBytes)+minSpareRecordCount*entryBytes, int(leaf.recordCount)+minSpareRecordCount
 	if !e.isReplay || leaf.totals.Count == maxSlotCount || byteCount > math.MaxUint16 || recordCount > math.MaxUint8 {
 		return false
 	}
-	leaf.data, leaf.records = append(make([]byte, 0, byteCount), leaf.data...), append(make([]record, 0, recordCount), leaf.records...)
+	original := leaf.loadPage()
+	leaf.storePage(e.cache, &original, minSpareRecordCount, minSpareRecordCount*entryBytes, func(filter *gramFilter) { *filter = *original.filter })
 	leaf.lineageID, leaf.isFork = e.lineageID, true
 	return true
 }
 
-// internDirectory returns the offset of directory, and appends it unless a neighbor of slot has it.
-func (n *node) internDirectory(slot int, directory string) uint16 {
-	for neighbor := max(slot-1, 0); neighbor <= slot && neighbor < int(n.totals.Count); neighbor++ {
-		if entry := n.getEntry(neighbor); string(entry.getDirectory()) == directory {
-			return entry.record.directoryOffset
+// internDirectory returns the offset of directory, and appends it unless one of the records at neighborIndexes has it.
+func (p *page) internDirectory(neighborIndexes []uint8, directory string) uint16 {
+	for _, recordIndex := range neighborIndexes {
+		if offset := p.records[recordIndex].directoryOffset; string(p.getText(offset)) == directory {
+			return offset
 		}
 	}
-	return n.appendText(directory)
+	return p.appendText(directory)
 }
 
 func (e *editor) deleteKey(key string) {
@@ -181,7 +187,7 @@ func (e *editor) deleteKey(key string) {
 	switch {
 	case leaf.totals.Count == 0 && e.root.totals.Count > 0:
 		e.removeLeaf()
-	case 2*int(leaf.totals.Count) < len(leaf.records) && !e.isReplay:
+	case 2*int(leaf.totals.Count) < int(leaf.recordCount) && !e.isReplay:
 		e.repackLeaf(maxEntryOverheadBytes)
 	}
 }

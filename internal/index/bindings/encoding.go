@@ -12,6 +12,7 @@ import (
 
 	"github.com/palisade-docs/quire/internal/base/codec"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/index/paging"
 )
 
 // An encoded Set is a header block (format version, version, count) and then blocks of bindings.
@@ -44,7 +45,7 @@ func readBinding(reader *codec.Reader, key *[]byte) Binding {
 }
 
 // redoLog holds changes in version order, with prefix-compressed keys.
-type redoLog []byte
+type redoLog struct{ paging.Array[byte] }
 
 var logBufferPool = sync.Pool{New: func() any { return new([]byte) }}
 
@@ -52,7 +53,7 @@ var logBufferPool = sync.Pool{New: func() any { return new([]byte) }}
 // into the cache once.
 func (e *editor) applyAndLog(changes []Change, beginStep func()) redoLog {
 	if len(changes) == 0 {
-		return nil
+		return redoLog{}
 	}
 	pooled := logBufferPool.Get().(*[]byte)
 	defer logBufferPool.Put(pooled)
@@ -76,14 +77,14 @@ func (e *editor) applyAndLog(changes []Change, beginStep func()) redoLog {
 		e.applyChange(change)
 	}
 	*pooled = buffer
-	return bytes.Clone(buffer)
+	return redoLog{paging.NewArray(e.cache, bytes.Clone(buffer))}
 }
 
 // visitChanges visits the changes with a version up to through. A change is valid only during its visit.
 func (l redoLog) visitChanges(through uint64, visit func(*Change)) {
 	var key []byte
 	var change Change
-	for reader := codec.NewReader(l); len(reader.GetRemaining()) > 0; {
+	for reader := codec.NewReader(l.Load()); len(reader.GetRemaining()) > 0; {
 		if change.IsDelete = reader.ReadUint8() == 1; change.IsDelete {
 			key = reader.ReadKey(key)
 			change.Binding = Binding{Key: aliasString(key), Version: reader.ReadUvarint()}
@@ -128,8 +129,8 @@ func (s *Set) Encode(w io.Writer) error {
 }
 
 // Decode reads exactly the bytes that Encode wrote, and keeps the bindings in keyRange. The Set's interval is a single version.
-// checkMemory receives the size so far after each block, and its error ends the call.
-func Decode(r io.Reader, keyRange keyspace.Range, checkMemory func(byteCount int64) error) (*Set, error) {
+// finishBlock runs after each block, and its error ends the call.
+func Decode(cache *paging.Cache, r io.Reader, keyRange keyspace.Range, finishBlock func() error) (*Set, error) {
 	blocks := blockReader{source: r}
 	header, err := blocks.readBlock()
 	if err != nil {
@@ -139,7 +140,7 @@ func Decode(r io.Reader, keyRange keyspace.Range, checkMemory func(byteCount int
 	if format != formatVersion || header.Finish() != nil {
 		return nil, fmt.Errorf("%w: header of format version %d is invalid; expected version %d", ErrCorrupt, format, formatVersion)
 	}
-	loader := NewLoader(version)
+	loader := NewLoader(cache, version)
 	var key, previousKey []byte
 	for remainingCount > 0 {
 		block, err := blocks.readBlock()
@@ -155,7 +156,7 @@ func Decode(r io.Reader, keyRange keyspace.Range, checkMemory func(byteCount int
 				loader.Add(binding)
 			}
 		}
-		if err := checkMemory(loader.GetMemoryBytes()); err != nil {
+		if err := finishBlock(); err != nil {
 			return nil, err
 		}
 	}

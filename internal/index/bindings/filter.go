@@ -20,31 +20,32 @@ type gramFilter struct {
 	words [1 << filterHashBits / 64]uint64
 	// nonASCIIRecords has a bit for each record whose name has a byte above 0x7f.
 	nonASCIIRecords [(maxPackedCount + 63) / 64]uint64
-	recordCount     int
+	// The filter covers the first recordCount records and dataBytes of data.
+	recordCount, dataBytes int
 }
 
 func hashGram(data []byte) uint32 {
 	return (binary.LittleEndian.Uint32(data) | 0x20202020) * 0x9e3779b1 >> (32 - filterHashBits)
 }
 
-func newGramFilter(packed *page) *gramFilter {
-	filter := &gramFilter{recordCount: len(packed.records)}
+// fillFilter takes an empty filter.
+func (p *page) fillFilter(filter *gramFilter) {
+	filter.recordCount, filter.dataBytes = len(p.records), len(p.data)
 	directoryOffset := -1
-	for index, entry := range packed.records {
+	for index, entry := range p.records {
 		if int(entry.directoryOffset) != directoryOffset {
-			directory, sharedBytes := packed.getText(entry.directoryOffset), 0
+			directory, sharedBytes := p.getText(entry.directoryOffset), 0
 			if directoryOffset >= 0 {
-				sharedBytes = keyspace.GetCommonPrefixLength(packed.getText(uint16(directoryOffset)), directory)
+				sharedBytes = keyspace.GetCommonPrefixLength(p.getText(uint16(directoryOffset)), directory)
 			}
 			filter.addGrams(directory[max(sharedBytes-gramBytes+1, 0):])
 			directoryOffset = int(entry.directoryOffset)
 		}
-		name := packed.getText(entry.nameOffset)
+		name := p.getText(entry.nameOffset)
 		if filter.addGrams(name); !isASCII(name) {
 			filter.nonASCIIRecords[index/64] |= 1 << (index % 64)
 		}
 	}
-	return filter
 }
 
 func (f *gramFilter) addGrams(text []byte) {
@@ -106,5 +107,5 @@ func (p *page) containsLiteral(literal []byte) bool {
 	if p.filter.mayContain(literal) {
 		return bytes.Contains(p.data, literal)
 	}
-	return bytes.Contains(p.data[p.filteredBytes:], literal)
+	return bytes.Contains(p.data[p.filter.dataBytes:], literal)
 }

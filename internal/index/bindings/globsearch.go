@@ -37,7 +37,7 @@ func (v *View) VisitMatches(ctx context.Context, startKey string, pattern *glob.
 		}
 		candidates, unindexed := lookup.findRecords(batchIndex, 0), lookup.findUnindexedRecords(batchIndex, span.leaf)
 		// If most names share the start of the prefix, as in "IMG_0001.jpg", the filter excludes more.
-		if candidates.uniteWith(&unindexed); 2*candidates.countRecords() > len(span.leaf.records) {
+		if candidates.uniteWith(&unindexed); 2*candidates.countRecords() > int(span.leaf.recordCount) {
 			return search.matchSpan(span)
 		}
 		return candidates.isEmpty() || search.matchRecords(span, &candidates)
@@ -47,7 +47,8 @@ func (v *View) VisitMatches(ctx context.Context, startKey string, pattern *glob.
 
 // matchSpan and matchRecords report whether the search continues.
 func (s *globSearch) matchSpan(span Span) bool {
-	if s.err = s.ctx.Err(); s.err != nil || !span.leaf.maySatisfy(s.pattern.GetRequirements()) {
+	loaded := span.leaf.loadPage()
+	if s.err = s.ctx.Err(); s.err != nil || !loaded.maySatisfy(s.pattern.GetRequirements()) {
 		return s.err == nil
 	}
 	span.leaf.prefetchContents()
@@ -55,7 +56,7 @@ func (s *globSearch) matchSpan(span Span) bool {
 }
 
 func (s *globSearch) matchRecords(span Span, candidates *recordSet) bool {
-	directoryOffset, canMatch := -1, false
+	directoryOffset, canMatch, loaded := -1, false, span.leaf.loadPage()
 	for index, slot := range candidates.selectSlots(&s.slots, span) {
 		// The largest patterns take tens of milliseconds for one long key.
 		if index%slotsPerDeadlineCheck == 0 {
@@ -63,7 +64,7 @@ func (s *globSearch) matchRecords(span Span, candidates *recordSet) bool {
 				return false
 			}
 		}
-		entry := span.leaf.getEntry(int(slot))
+		entry := loaded.getEntry(span.leaf.slots[slot])
 		if int(entry.record.directoryOffset) != directoryOffset {
 			directoryOffset, canMatch = int(entry.record.directoryOffset), s.matcher.SetDirectory(entry.getDirectory())
 		}

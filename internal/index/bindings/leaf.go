@@ -8,6 +8,7 @@ import (
 	"unsafe"
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/index/paging"
 )
 
 const (
@@ -24,8 +25,10 @@ const (
 	// largeSize in a record means that the size is in the page data.
 	largeSize = math.MaxUint32
 	// nodeBytes is the allocation size of a node, and separatorBytes a leaf's typical cost in its parent.
-	nodeBytes      = 256
+	nodeBytes      = 192
 	separatorBytes = 96
+	filterBytes    = int(unsafe.Sizeof(gramFilter{}))
+	recordBytes    = int(unsafe.Sizeof(record{}))
 )
 
 // Totals are the number and the summed size of objects.
@@ -39,7 +42,7 @@ type node struct {
 	// editorID identifies the editor that may modify the node.
 	editorID uint64
 	branch   *branch
-	page
+	leafStorage
 	// slots[:totals.Count] are the indexes of a leaf's live records, in key order.
 	slots [maxSlotCount]uint8
 }
@@ -50,22 +53,28 @@ type branch struct {
 	children   []*node
 }
 
-// page is the append-only storage of a leaf.
+// leafStorage locates the page of a leaf. It stays in memory while the page is evicted.
+type leafStorage struct {
+	// buffer has the filter, recordCapacity records, and dataCapacity bytes of data. The leaf uses the first recordCount and dataBytes.
+	buffer *paging.Page
+	// names is shared by all copies and forks of the page. It never holds nil.
+	names *atomic.Pointer[nameIndex]
+	// lineageID identifies the sequence of editors that may append.
+	lineageID                   uint64
+	dataBytes, dataCapacity     uint16
+	recordCount, recordCapacity uint8
+	// isFork is set if a replay has copied the page. It has then appended privateRecordCount records, which names must not describe.
+	isFork             bool
+	privateRecordCount uint8
+}
+
+// page is the append-only contents of a leaf.
 type page struct {
 	// data holds directories (length, bytes) and entries (length, name, fields). The fields are a header, the
 	// attributes, the version as a varint, and the size as a varint if that of the record is largeSize.
 	data    []byte
 	records []record
-	// names is shared by all copies and forks of the page. It never holds nil.
-	names *atomic.Pointer[nameIndex]
-	// isFork is set if a replay has copied the page. It has then appended privateRecordCount records, which names must not describe.
-	isFork             bool
-	privateRecordCount uint8
-	// filter covers data[:filteredBytes].
-	filter        *gramFilter
-	filteredBytes int
-	// lineageID identifies the sequence of editors that may append.
-	lineageID uint64
+	filter  *gramFilter
 }
 
 // record locates one entry in page data. A key is its directory, through the last "/", and its name.
@@ -79,16 +88,57 @@ type record struct {
 func (n *node) getSlots() []uint8 { return n.slots[:n.totals.Count] }
 
 func (n *node) getEntry(slot int) Entry {
-	return Entry{page: &n.page, record: n.records[n.slots[slot]]}
+	loaded := n.loadPage()
+	return loaded.getEntry(n.slots[slot])
 }
 
-func (p *page) getMemoryBytes() int64 {
-	return int64(nodeBytes + separatorBytes + cap(p.data) + cap(p.records)*int(unsafe.Sizeof(record{})) + int(unsafe.Sizeof(gramFilter{})))
+func (s *leafStorage) getMemoryBytes() int64 {
+	return int64(nodeBytes + separatorBytes + s.getDataOffset() + int(s.dataCapacity))
 }
 
-func (p *page) getText(offset uint16) []byte {
+func (s *leafStorage) getDataOffset() int { return filterBytes + int(s.recordCapacity)*recordBytes }
+
+func (s *leafStorage) viewPage(buffer []byte) page {
+	dataOffset := s.getDataOffset()
+	return page{
+		data: buffer[dataOffset:][:s.dataBytes], records: paging.ViewAsElements[record](buffer[filterBytes:dataOffset])[:s.recordCount],
+		filter: (*gramFilter)(unsafe.Pointer(&buffer[0])),
+	}
+}
+
+func (s *leafStorage) loadPage() page { return s.viewPage(s.buffer.Load()) }
+
+// peekPage returns a page without a filter and without records if it is evicted.
+func (s *leafStorage) peekPage() page {
+	if buffer := s.buffer.Peek(); buffer != nil {
+		return s.viewPage(buffer)
+	}
+	return page{}
+}
+
+// storePage replaces the buffer by one with the records and the data of contents, with spare capacity.
+// fillFilter sets the filter of the copy.
+func (s *leafStorage) storePage(cache *paging.Cache, contents *page, spareRecordCount, spareBytes int, fillFilter func(*gramFilter)) {
+	s.recordCount, s.dataBytes = uint8(len(contents.records)), uint16(len(contents.data))
+	s.recordCapacity = uint8(len(contents.records) + spareRecordCount)
+	buffer := paging.AllocateBuffer(s.getDataOffset() + len(contents.data) + spareBytes)
+	s.dataCapacity = uint16(min(len(buffer)-s.getDataOffset(), math.MaxUint16))
+	stored := s.viewPage(buffer)
+	copy(stored.records, contents.records)
+	copy(stored.data, contents.data)
+	fillFilter(stored.filter)
+	s.buffer = cache.NewPage(buffer)
+}
+
+func (p *page) getEntry(recordIndex uint8) Entry {
+	return Entry{data: p.data, record: p.records[recordIndex]}
+}
+
+func (p *page) getText(offset uint16) []byte { return getText(p.data, offset) }
+
+func getText(data []byte, offset uint16) []byte {
 	start := int(offset) + lengthBytes
-	return p.data[start : start+int(binary.LittleEndian.Uint16(p.data[offset:]))]
+	return data[start : start+int(binary.LittleEndian.Uint16(data[offset:]))]
 }
 
 // appendText appends a directory or a name, and returns its offset.
@@ -115,19 +165,19 @@ func (p *page) appendEntry(directoryOffset uint16, name string, binding *Binding
 
 // findSlot returns the first slot of a leaf whose key is at least key, and whether it equals key.
 func (n *node) findSlot(key string) (slot int, isFound bool) {
-	low, high := 0, int(n.totals.Count)
+	low, high, loaded := 0, int(n.totals.Count), n.loadPage()
 	// Most probes have the directory of the previous one, so its comparison is reused.
 	directoryOffset, directoryOrder, remainder := -1, 0, ""
 	for low < high {
 		middle := (low + high) / 2
-		probe := n.records[n.slots[middle]]
+		probe := loaded.records[n.slots[middle]]
 		if int(probe.directoryOffset) != directoryOffset {
 			directoryOffset = int(probe.directoryOffset)
-			directoryOrder, remainder = compareDirectory(n.getText(probe.directoryOffset), key)
+			directoryOrder, remainder = compareDirectory(loaded.getText(probe.directoryOffset), key)
 		}
 		order := directoryOrder
 		if order == 0 {
-			order = strings.Compare(aliasString(n.getText(probe.nameOffset)), remainder)
+			order = strings.Compare(aliasString(loaded.getText(probe.nameOffset)), remainder)
 		}
 		switch {
 		case order == 0:
@@ -159,7 +209,7 @@ func aliasString(data []byte) string { return unsafe.String(unsafe.SliceData(dat
 // Entry refers to one binding and decodes its fields on demand. It stays valid after the visit
 // that produced it.
 type Entry struct {
-	page   *page
+	data   []byte
 	record record
 }
 
@@ -207,9 +257,9 @@ func (e Entry) CompareKey(key string) int {
 	return strings.Compare(aliasString(e.getName()), remainder)
 }
 
-func (e Entry) getDirectory() []byte { return e.page.getText(e.record.directoryOffset) }
+func (e Entry) getDirectory() []byte { return getText(e.data, e.record.directoryOffset) }
 
-func (e Entry) getName() []byte { return e.page.getText(e.record.nameOffset) }
+func (e Entry) getName() []byte { return getText(e.data, e.record.nameOffset) }
 
 func (e Entry) appendKey(buffer []byte) []byte {
 	return append(append(buffer, e.getDirectory()...), e.getName()...)
@@ -217,7 +267,7 @@ func (e Entry) appendKey(buffer []byte) []byte {
 
 // getFields returns the page data from the entry's fields onward.
 func (e Entry) getFields() []byte {
-	return e.page.data[int(e.record.nameOffset)+lengthBytes+len(e.getName()):]
+	return e.data[int(e.record.nameOffset)+lengthBytes+len(e.getName()):]
 }
 
 func decodeFieldLengths(fields []byte) (attributeBytes, varintBytes int) {
@@ -233,7 +283,7 @@ func (e Entry) splitFields() (attributes, varints []byte) {
 
 // getEncoding returns the entry's name and fields as they are stored.
 func (e Entry) getEncoding() []byte {
-	data := e.page.data[e.record.nameOffset:]
+	data := e.data[e.record.nameOffset:]
 	nameEnd := lengthBytes + int(binary.LittleEndian.Uint16(data))
 	attributeBytes, varintBytes := decodeFieldLengths(data[nameEnd:])
 	return data[:nameEnd+fieldsHeaderBytes+attributeBytes+varintBytes]

@@ -64,8 +64,8 @@ func newPostingRange(term string, isPrefix bool) postingRange {
 	return postingRange{encodeTerm(term), encodeTerm(term) | (1<<(64-8*len(term)) - 2)}
 }
 
-// getIndexableCount returns the number of records that p has in common with the other users of p.names.
-func (p *page) getIndexableCount() int { return len(p.records) - int(p.privateRecordCount) }
+// getIndexableCount returns the number of records that s has in common with the other users of s.names.
+func (s *leafStorage) getIndexableCount() int { return int(s.recordCount - s.privateRecordCount) }
 
 // nameIndexer extends name indexes. It belongs to one query.
 type nameIndexer struct {
@@ -75,15 +75,15 @@ type nameIndexer struct {
 	remainingCount int
 }
 
-// extendIndex returns an index of all indexable records of p, or index itself if a limit is reached.
-func (n *nameIndexer) extendIndex(p *page, index *nameIndex) *nameIndex {
+// extendIndex returns an index of all indexable records of leaf, or index itself if a limit is reached.
+func (n *nameIndexer) extendIndex(leaf *node, index *nameIndex) *nameIndex {
 	if n.remainingCount <= 0 || nameIndexBytes.Load() >= getNameIndexByteLimit() {
 		return index
 	}
-	extended := &nameIndex{recordCount: p.getIndexableCount(), omitted: index.omitted}
+	extended, loaded := &nameIndex{recordCount: leaf.getIndexableCount(), omitted: index.omitted}, leaf.loadPage()
 	n.postings, n.remainingCount = n.postings[:0], n.remainingCount-(extended.recordCount-index.recordCount)
 	for recordIndex := index.recordCount; recordIndex < extended.recordCount; recordIndex++ {
-		if !n.appendPostings(p.getText(p.records[recordIndex].nameOffset), uint64(recordIndex)) {
+		if !n.appendPostings(loaded.getText(loaded.records[recordIndex].nameOffset), uint64(recordIndex)) {
 			extended.omitted.addRecord(uint8(recordIndex))
 		}
 	}
@@ -92,7 +92,7 @@ func (n *nameIndexer) extendIndex(p *page, index *nameIndex) *nameIndex {
 	byteCount := int64(postingBytes * len(extended.postings))
 	nameIndexBytes.Add(byteCount)
 	runtime.AddCleanup(extended, func(byteCount int64) { nameIndexBytes.Add(-byteCount) }, byteCount)
-	p.names.CompareAndSwap(index, extended)
+	leaf.names.CompareAndSwap(index, extended)
 	return extended
 }
 

@@ -50,7 +50,7 @@ func (l *nameLookup) searchBatch(spans []Span) {
 	firstStep, unindexed := 1, make([]*node, 0, lookupBatchCount)
 	for batchIndex, span := range spans {
 		if indexes[batchIndex].recordCount < span.leaf.getIndexableCount() {
-			indexes[batchIndex] = l.indexer.extendIndex(&span.leaf.page, indexes[batchIndex])
+			indexes[batchIndex] = l.indexer.extendIndex(span.leaf, indexes[batchIndex])
 		}
 		for 2*firstStep < len(indexes[batchIndex].postings) {
 			firstStep *= 2
@@ -88,7 +88,7 @@ func (l *nameLookup) findRecords(batchIndex, rangeIndex int) (records recordSet)
 func (l *nameLookup) findUnindexedRecords(batchIndex int, leaf *node) recordSet {
 	index := l.indexes[batchIndex]
 	records := index.omitted
-	for recordIndex := min(index.recordCount, leaf.getIndexableCount()); recordIndex < len(leaf.records); recordIndex++ {
+	for recordIndex := min(index.recordCount, leaf.getIndexableCount()); recordIndex < int(leaf.recordCount); recordIndex++ {
 		records.addRecord(uint8(recordIndex))
 	}
 	return records

@@ -77,8 +77,10 @@ func (v *View) FindNames(ctx context.Context, query NameQuery) (matches []NameMa
 func (s *nameSearch) appendMatches(span Span, batchIndex int) {
 	leaf := span.leaf
 	unverified := s.lookup.findUnindexedRecords(batchIndex, leaf)
-	if s.lookup.indexes[batchIndex] == emptyNameIndex && !s.mayContainLiteral(leaf) {
-		leaf.filter.removeASCIINames(&unverified)
+	if s.lookup.indexes[batchIndex] == emptyNameIndex {
+		if loaded := leaf.loadPage(); !s.mayContainLiteral(&loaded) {
+			loaded.filter.removeASCIINames(&unverified)
+		}
 	}
 	candidates, rangeIndex := unverified, 0
 	for clauseIndex, clause := range s.Clauses {
@@ -96,29 +98,29 @@ func (s *nameSearch) appendMatches(span Span, batchIndex int) {
 	if candidates.isEmpty() {
 		return
 	}
-	slots := candidates.selectSlots(&s.slots, span)
+	slots, loaded := candidates.selectSlots(&s.slots, span), leaf.loadPage()
 	if len(s.matches)+len(slots) > cap(s.matches) {
 		s.matches = slices.Grow(s.matches, len(s.matches)+len(slots))
 	}
 	for _, slot := range slots {
 		recordIndex, clauses := leaf.slots[slot], uint64(0)
 		if unverified.contains(recordIndex) {
-			clauses = s.FindClauses(leaf.getEntry(int(slot)).getName())
+			clauses = s.FindClauses(loaded.getEntry(recordIndex).getName())
 		} else {
 			for clauseIndex := range s.clauseRecords {
 				clauses |= s.clauseRecords[clauseIndex][recordIndex/64] >> (recordIndex % 64) & 1 << (clauseIndex % 64)
 			}
 		}
 		if clauses != 0 {
-			s.matches = append(s.matches, NameMatch{Rank: uint32(s.nextRank + int(slot) - span.start), Document: leaf.records[recordIndex].document, Clauses: clauses})
+			s.matches = append(s.matches, NameMatch{Rank: uint32(s.nextRank + int(slot) - span.start), Document: loaded.records[recordIndex].document, Clauses: clauses})
 		}
 	}
 }
 
-func (s *nameSearch) mayContainLiteral(leaf *node) bool {
-	if !slices.ContainsFunc(s.Literals, leaf.filter.mayContain) {
+func (s *nameSearch) mayContainLiteral(loaded *page) bool {
+	if !slices.ContainsFunc(s.Literals, loaded.filter.mayContain) {
 		return false
 	}
-	s.lowered = appendLowered(s.lowered[:0], leaf.data)
+	s.lowered = appendLowered(s.lowered[:0], loaded.data)
 	return slices.ContainsFunc(s.Literals, func(literal []byte) bool { return bytes.Contains(s.lowered, literal) })
 }

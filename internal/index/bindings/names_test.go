@@ -12,7 +12,7 @@ func TestWithoutMemoryOnlyASCIINamesWithoutLiteralsAreOmitted(t *testing.T) {
 	nameIndexBytes.Add(getNameIndexByteLimit())
 	defer nameIndexBytes.Add(-getNameIndexByteLimit())
 	const keyCount = 20 * maxPackedCount
-	loader := NewLoader(1)
+	loader := NewLoader(nil, 1)
 	for index := range keyCount {
 		name, isSpecial := map[int]string{100: "Q3 FOREcast", 1000: "Förecast"}[index]
 		if !isSpecial {
@@ -45,7 +45,7 @@ func TestOnlyNamesThatAReplayAddsAreVerified(t *testing.T) {
 		verifiedCount++
 		return 0
 	}}
-	set := NewLoader(1).Finish()
+	set := NewLoader(nil, 1).Finish()
 	checkVersion := func(version uint64, expectedCount, expectedVerifiedCount int) {
 		t.Helper()
 		matches, err := set.GetView(version, keyspace.FullRange).FindNames(t.Context(), query)

@@ -32,7 +32,7 @@ type Overlay struct {
 }
 
 func newOverlay(t *table, sourceRoot weak.Pointer[node]) *Overlay {
-	empty := NewLoader(t.view.version).Finish()
+	empty := NewLoader(nil, t.view.version).Finish()
 	return &Overlay{
 		view: t.view, sourceRoot: sourceRoot, leaves: t.leaves, table: t, removedRows: newBitset(len(t.rows)),
 		added: empty.GetView(t.view.version, t.view.keyRange), lineageID: empty.lineageID,
@@ -57,7 +57,7 @@ func (o *Overlay) DeriveOverlay(view *View) *Overlay {
 	if o.hasSuccessor.Swap(true) {
 		next.lineageID = lastID.Add(1)
 	}
-	treeEditor := newEditor(o.added.root, next.lineageID)
+	treeEditor := newEditor(nil, o.added.root, next.lineageID)
 	for _, change := range changes {
 		binding := change.entry.GetBinding()
 		if !view.keyRange.Contains(binding.Key) {

@@ -17,7 +17,7 @@ func TestOverlayEqualsItsView(t *testing.T) {
 	const keyCount = 12_000
 	pattern, _ := glob.Compile("**/n*")
 	for seed, keyRange := range []keyspace.Range{keyspace.FullRange, {Start: "017/n3", End: "103/"}, keyspace.NewPrefixRange("05")} {
-		random, set, version := rand.New(rand.NewPCG(uint64(seed), 0)), NewLoader(1).Finish(), uint64(1)
+		random, set, version := rand.New(rand.NewPCG(uint64(seed), 0)), NewLoader(selectCache(uint64(seed)), 1).Finish(), uint64(1)
 		appendRun := func(changes []Change, start, count int, isDelete bool) []Change {
 			version++
 			for number := start; number < start+count; number++ {

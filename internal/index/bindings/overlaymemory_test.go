@@ -13,7 +13,7 @@ func TestOverlayKeepsOnlyTheLeavesOfItsScope(t *testing.T) {
 	const keyCount = 20_000
 	var outsideLeaves []weak.Pointer[node]
 	buildView := func() *View {
-		loader := NewLoader(1)
+		loader := NewLoader(nil, 1)
 		for number := range keyCount {
 			loader.Add(Binding{Key: fmt.Sprintf("%05d", number), Version: 1})
 		}

@@ -3,6 +3,7 @@ package bindings
 import (
 	"context"
 	"slices"
+	"unsafe"
 
 	"github.com/palisade-docs/quire/internal/index/glob"
 )
@@ -24,7 +25,7 @@ func (o *Overlay) VisitRowMatches(ctx context.Context, pattern *glob.Pattern, vi
 		if visitedCount++; visitedCount%slotsPerDeadlineCheck == 1 {
 			err = ctx.Err()
 		}
-		if entry.page != previous.page || entry.record.directoryOffset != previous.record.directoryOffset {
+		if unsafe.SliceData(entry.data) != unsafe.SliceData(previous.data) || entry.record.directoryOffset != previous.record.directoryOffset {
 			previous, canMatch = entry, matcher.SetDirectory(entry.getDirectory())
 		}
 		return err == nil && (!canMatch || !matcher.MatchName(entry.getName()) || visit(entry))

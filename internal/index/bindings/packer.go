@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/index/paging"
 )
 
 const (
@@ -16,10 +17,13 @@ const (
 	spareDivisor        = 3
 	minSpareRecordCount = 8
 	maxChildCount       = 32
+	typicalKeyBytes     = 256
 )
 
 // packer builds leaves from entries in key order.
 type packer struct {
+	// cache is nil for pages that stay in memory.
+	cache               *paging.Cache
 	editorID, lineageID uint64
 	// countLimit is the number of entries that ends a leaf.
 	countLimit int
@@ -28,7 +32,7 @@ type packer struct {
 
 	scratch     page
 	objectBytes uint64
-	leaves      []*node
+	leaves      branch
 	// leafBytes is the memory of all leaves that have been built.
 	leafBytes int64
 }
@@ -53,8 +57,9 @@ func (p *packer) addBinding(binding *Binding) {
 }
 
 func (p *packer) addLeaf(leaf *node) {
-	for slot := range leaf.getSlots() {
-		entry := leaf.getEntry(slot)
+	loaded := leaf.loadPage()
+	for _, recordIndex := range leaf.getSlots() {
+		entry := loaded.getEntry(recordIndex)
 		directoryOffset := p.internDirectory(aliasString(entry.getDirectory()))
 		moved := entry.record
 		moved.nameOffset, moved.directoryOffset = uint16(len(p.scratch.data)), directoryOffset
@@ -64,12 +69,15 @@ func (p *packer) addLeaf(leaf *node) {
 	}
 }
 
-// shareLeaf is addLeaf without a copy. leaf is immutable and not empty.
-func (p *packer) shareLeaf(leaf *node) {
+// shareLeaf is addLeaf without a copy. leaf is immutable and not empty, and lowerBound separates it from all earlier keys.
+func (p *packer) shareLeaf(leaf *node, lowerBound string) {
 	if len(p.scratch.records) > 0 {
 		p.finishLeaf()
 	}
-	p.leaves = append(p.leaves, leaf)
+	if len(p.leaves.children) > 0 {
+		p.leaves.separators = append(p.leaves.separators, lowerBound)
+	}
+	p.leaves.children, p.leafBytes = append(p.leaves.children, leaf), p.leafBytes+leaf.getMemoryBytes()
 }
 
 func (p *packer) finishLeaf() {
@@ -79,35 +87,31 @@ func (p *packer) finishLeaf() {
 		spareBytes = max(len(data)/spareDivisor, p.reservedBytes)
 		spareRecordCount = max(len(records)/spareDivisor, minSpareRecordCount)
 	}
-	leaf := &node{totals: Totals{Count: uint64(len(records)), Bytes: p.objectBytes}, editorID: p.editorID, page: page{
-		data:    append(slices.Grow([]byte(nil), len(data)+spareBytes), data...),
-		records: append(slices.Grow([]record(nil), len(records)+spareRecordCount), records...),
-		filter:  newGramFilter(&p.scratch), filteredBytes: len(data), lineageID: p.lineageID,
-	}}
+	leaf := &node{totals: Totals{Count: uint64(len(records)), Bytes: p.objectBytes}, editorID: p.editorID}
+	leaf.lineageID = p.lineageID
+	leaf.storePage(p.cache, &p.scratch, spareRecordCount, spareBytes, p.scratch.fillFilter)
 	leaf.names = new(atomic.Pointer[nameIndex])
 	leaf.names.Store(emptyNameIndex)
 	for index := range records {
 		leaf.slots[index] = uint8(index)
 	}
-	trackAllocation(leaf.filter, leaf.getMemoryBytes()) // All copies of the leaf share the filter.
-	p.leaves, p.leafBytes = append(p.leaves, leaf), p.leafBytes+leaf.getMemoryBytes()
+	if count := len(p.leaves.children); count > 0 {
+		var lastBuffer, firstBuffer [typicalKeyBytes]byte
+		previous := p.leaves.children[count-1]
+		lastKey, firstKey := previous.getEntry(int(previous.totals.Count)-1).appendKey(lastBuffer[:0]), p.scratch.getEntry(0).appendKey(firstBuffer[:0])
+		p.leaves.separators = append(p.leaves.separators, string(firstKey[:keyspace.GetCommonPrefixLength(lastKey, firstKey)+1]))
+	}
+	p.leaves.children, p.leafBytes = append(p.leaves.children, leaf), p.leafBytes+leaf.getMemoryBytes()
 	p.scratch.data, p.scratch.records, p.objectBytes = data[:0], records[:0], 0
 }
 
 // takeLeaves returns at least one leaf and the separators between the leaves, and resets p.
 func (p *packer) takeLeaves() branch {
-	if len(p.scratch.records) > 0 || len(p.leaves) == 0 {
+	if len(p.scratch.records) > 0 || len(p.leaves.children) == 0 {
 		p.finishLeaf()
 	}
-	packed := branch{children: p.leaves}
-	p.leaves = nil
-	var lastKey, firstKey []byte
-	for index, right := range packed.children[1:] {
-		left := packed.children[index]
-		lastKey = left.getEntry(int(left.totals.Count) - 1).appendKey(lastKey[:0])
-		firstKey = right.getEntry(0).appendKey(firstKey[:0])
-		packed.separators = append(packed.separators, string(firstKey[:keyspace.GetCommonPrefixLength(lastKey, firstKey)+1]))
-	}
+	packed := p.leaves
+	p.leaves = branch{}
 	return packed
 }
 

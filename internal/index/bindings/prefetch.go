@@ -1,24 +1,23 @@
 package bindings
 
 import (
-	"unsafe"
-
 	"github.com/palisade-docs/quire/internal/index/glob"
 )
 
 // The functions in this file load memory that is about to be used. Their loads are independent, so
 // the cache and TLB misses overlap, which those of a binary search or a scan in slot order do not.
-// They return a sum and are not inlined, because the compiler would otherwise remove the loads.
+// They skip evicted pages. They return a sum and are not inlined, because the compiler would otherwise remove the loads.
 
 const (
 	cacheLineBytes      = 64
-	recordsPerCacheLine = cacheLineBytes / int(unsafe.Sizeof(record{}))
+	recordsPerCacheLine = cacheLineBytes / recordBytes
 	// prefetchedKeyCount is the number of changes whose keys are loaded together.
 	prefetchedKeyCount = 64
 )
 
 //go:noinline
-func (p *page) prefetchContents() (sum uint32) { //nolint:unparam // The unused result keeps the loads.
+func (n *node) prefetchContents() (sum uint32) { //nolint:unparam // The unused result keeps the loads.
+	p := n.peekPage()
 	if len(p.records) == 0 {
 		return 0
 	}
@@ -98,6 +97,9 @@ func prefetchNodes(leaves []*node) (sum uint32) {
 	for _, leaf := range leaves {
 		sum += uint32(leaf.totals.Count) + uint32(leaf.slots[0]) + uint32(leaf.slots[maxSlotCount/2]) + uint32(leaf.slots[maxSlotCount-1])
 	}
+	for _, leaf := range leaves {
+		sum += uint32(len(leaf.buffer.Peek()))
+	}
 	return sum
 }
 
@@ -105,8 +107,9 @@ func prefetchNodes(leaves []*node) (sum uint32) {
 func prefetchRecords(leaves []*node) (sum uint32) {
 	sum = prefetchNodes(leaves)
 	for _, leaf := range leaves {
-		for index := 0; index < len(leaf.records); index += recordsPerCacheLine {
-			sum += leaf.records[index].document
+		records := leaf.peekPage().records
+		for index := 0; index < len(records); index += recordsPerCacheLine {
+			sum += records[index].document
 		}
 	}
 	return sum
@@ -123,10 +126,10 @@ func prefetchFilters(leaves []*node, requirements []glob.Requirement) (sum uint6
 	if literal := requirements[0][0]; len(literal) >= gramBytes {
 		word = hashGram(literal) / 64
 	}
+	sum = uint64(prefetchNodes(leaves))
 	for _, leaf := range leaves {
-		sum += leaf.filter.words[word]
-		if leaf.filteredBytes < len(leaf.data) {
-			sum += uint64(leaf.data[leaf.filteredBytes])
+		if p := leaf.peekPage(); len(p.data) > 0 {
+			sum += p.filter.words[word] + uint64(p.filter.dataBytes) + uint64(p.data[len(p.data)-1])
 		}
 	}
 	return sum
@@ -135,7 +138,7 @@ func prefetchFilters(leaves []*node, requirements []glob.Requirement) (sum uint6
 //go:noinline
 func prefetchEntries(entries []Entry) (sum byte) {
 	for _, entry := range entries {
-		data := entry.page.data
+		data := entry.data
 		sum += data[entry.record.directoryOffset] + data[entry.record.nameOffset] + data[min(int(entry.record.nameOffset)+cacheLineBytes/2, len(data)-1)]
 	}
 	return sum

@@ -12,7 +12,7 @@ import (
 func TestProbeMatchesAScanOfEachVersion(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	probe := Probe{Range: keyspace.Range{Start: "c", End: "h"}}
-	set, through := NewLoader(1).Finish(), uint64(1)
+	set, through := NewLoader(nil, 1).Finish(), uint64(1)
 	for range 2000 {
 		changes := make([]Change, random.IntN(6))
 		for index := range changes {

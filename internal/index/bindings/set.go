@@ -10,6 +10,7 @@ import (
 	"github.com/RoaringBitmap/roaring/v2"
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/index/paging"
 )
 
 // Binding is the indexed state of one key.
@@ -38,6 +39,8 @@ type Set struct {
 	// baseRoot is the tree at from, and root the tree at through. log leads from one to the other.
 	baseRoot, root *node
 	log            redoLog
+	// cache has the pages of the trees and of the log. It may be nil.
+	cache *paging.Cache
 
 	lineageID    uint64
 	hasSuccessor atomic.Bool
@@ -58,9 +61,9 @@ type Loader struct {
 	lastKey []byte
 }
 
-// NewLoader returns a Loader of the state at version.
-func NewLoader(version uint64) *Loader {
-	return &Loader{packer: packer{lineageID: lastID.Add(1), countLimit: maxPackedCount}, version: version}
+// NewLoader returns a Loader of the state at version. cache may be nil, and then evicts no page.
+func NewLoader(cache *paging.Cache, version uint64) *Loader {
+	return &Loader{packer: packer{cache: cache, lineageID: lastID.Add(1), countLimit: maxPackedCount}, version: version}
 }
 
 // Add copies binding. It panics unless the key is above the previous one.
@@ -81,7 +84,7 @@ func (l *Loader) Finish() *Set {
 	root := buildRoot(0, leaves)
 	return &Set{
 		from: l.version, through: l.version, baseRoot: root, root: root,
-		lineageID: l.packer.lineageID, treeBytes: sumMemoryBytes(leaves.children),
+		cache: l.packer.cache, lineageID: l.packer.lineageID, treeBytes: sumMemoryBytes(leaves.children),
 	}
 }
 
@@ -98,17 +101,15 @@ func (s *Set) Apply(changes []Change, through uint64) *Set {
 // ApplyInSteps is Apply that calls beginStep before every few changes, so that the caller can yield its processor.
 func (s *Set) ApplyInSteps(changes []Change, through uint64, beginStep func()) *Set {
 	s.checkVersionOrder(changes, through)
-	next := &Set{from: s.through, through: through, baseRoot: s.root, lineageID: s.inheritLineage()}
-	if len(s.log) == 0 {
+	next := &Set{from: s.through, through: through, baseRoot: s.root, cache: s.cache, lineageID: s.inheritLineage()}
+	if s.log.GetCount() == 0 {
 		next.from = s.from
 	}
-	treeEditor := newEditor(s.root, next.lineageID)
-	if next.log = treeEditor.applyAndLog(changes, beginStep); len(next.log) >= nodeBytes {
-		trackAllocation(&next.log[0], int64(cap(next.log)))
-	}
+	treeEditor := newEditor(s.cache, s.root, next.lineageID)
+	next.log = treeEditor.applyAndLog(changes, beginStep)
 	next.root = treeEditor.root
 	next.treeBytes = s.treeBytes + treeEditor.grownBytes
-	next.intervalBytes = int64(cap(next.log)) + max(treeEditor.allocatedBytes-treeEditor.grownBytes, 0)
+	next.intervalBytes = int64(next.log.GetCount()) + max(treeEditor.allocatedBytes-treeEditor.grownBytes, 0)
 	next.lineageBytes = s.lineageBytes + next.intervalBytes
 	return next
 }
@@ -130,12 +131,12 @@ func (s *Set) ReplaceDocuments(replacements map[uint32]uint32) *Set {
 	if len(replaced) == 0 {
 		return s
 	}
-	treeEditor := newEditor(s.root, s.inheritLineage())
+	treeEditor := newEditor(s.cache, s.root, s.inheritLineage())
 	for index := range replaced {
 		treeEditor.putBinding(&replaced[index])
 	}
 	return &Set{
-		from: s.through, through: s.through, baseRoot: treeEditor.root, root: treeEditor.root, lineageID: treeEditor.lineageID,
+		from: s.through, through: s.through, baseRoot: treeEditor.root, root: treeEditor.root, cache: s.cache, lineageID: treeEditor.lineageID,
 		treeBytes: s.treeBytes + treeEditor.grownBytes, lineageBytes: s.lineageBytes + max(treeEditor.allocatedBytes-treeEditor.grownBytes, 0),
 	}
 }
@@ -168,18 +169,13 @@ func (s *Set) GetInterval() (from, through uint64) { return s.from, s.through }
 // GetCount returns the number of keys at the last version.
 func (s *Set) GetCount() uint64 { return s.root.totals.Count }
 
-// GetMemoryBytes returns an estimate of the memory that s keeps reachable.
+// GetMemoryBytes returns an estimate of the memory that s keeps reachable, evicted pages included.
 func (s *Set) GetMemoryBytes() int64 {
-	return s.treeBytes + min(s.intervalBytes, int64(cap(s.log))+s.treeBytes)
+	return s.treeBytes + min(s.intervalBytes, int64(s.log.GetCount())+s.treeBytes)
 }
 
-// GetTreeBytes is GetMemoryBytes for the last version alone. It returns 0 if s is nil.
-func (s *Set) GetTreeBytes() int64 {
-	if s == nil {
-		return 0
-	}
-	return s.treeBytes
-}
+// GetTreeBytes is GetMemoryBytes for the last version alone.
+func (s *Set) GetTreeBytes() int64 { return s.treeBytes }
 
 // GetUnsharedBytes returns an estimate of the memory that s keeps reachable and newer does not.
 func (s *Set) GetUnsharedBytes(newer *Set) int64 {
@@ -202,13 +198,13 @@ func (s *Set) Scan(version uint64, keyRange keyspace.Range, visit func(Binding) 
 
 // CollectDocuments returns every document that is bound at any version of the interval.
 func (s *Set) CollectDocuments() *roaring.Bitmap {
-	documents := (&View{root: s.baseRoot, keyRange: keyspace.FullRange}).listDocuments()
+	var documents []uint32
 	s.log.visitChanges(s.through, func(change *Change) {
 		if change.Document != 0 {
 			documents = append(documents, change.Document)
 		}
 	})
-	return buildBitmap(documents)
+	return roaring.Or((&View{root: s.baseRoot, keyRange: keyspace.FullRange}).BuildDocumentBitmap(), buildBitmap(documents))
 }
 
 // GetView returns the state of keyRange at version. It panics if version is outside the interval.
@@ -223,9 +219,9 @@ func (s *Set) GetView(version uint64, keyRange keyspace.Range) *View {
 		return cached
 	}
 	view := &View{root: s.root, version: version, keyRange: keyRange}
-	isReplayed := version < s.through && len(s.log) > 0
+	isReplayed := version < s.through && s.log.GetCount() > 0
 	if isReplayed {
-		treeEditor := newEditor(s.baseRoot, lastID.Add(1))
+		treeEditor := newEditor(s.cache, s.baseRoot, lastID.Add(1))
 		treeEditor.isReplay = true
 		s.log.visitChanges(version, func(change *Change) {
 			if keyRange.Contains(change.Key) {

@@ -19,7 +19,17 @@ import (
 	"github.com/palisade-docs/quire/internal/base/codec"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/index/glob"
+	"github.com/palisade-docs/quire/internal/index/paging"
+	"github.com/palisade-docs/quire/internal/index/paging/pagingtest"
 )
+
+// selectCache returns nil for an even seed, and otherwise a cache that evicts most pages.
+func selectCache(seed uint64) *paging.Cache {
+	if seed%2 == 0 {
+		return nil
+	}
+	return pagingtest.NewCache(512 << 10)
+}
 
 // model is the expected state at one version.
 type model map[string]Binding
@@ -141,7 +151,7 @@ func TestSetEqualsModelAtEveryVersion(t *testing.T) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			g := newGenerator(seed)
-			sets, states := []*Set{NewLoader(1).Finish()}, map[uint64]model{1: {}}
+			sets, states := []*Set{NewLoader(selectCache(seed), 1).Finish()}, map[uint64]model{1: {}}
 			for range 25 {
 				var changes []Change
 				for range g.random.IntN(4) {
@@ -179,7 +189,7 @@ func TestSetEqualsModelAtEveryVersion(t *testing.T) {
 }
 
 func TestCollectDocumentsOmitsUnboundDocuments(t *testing.T) {
-	set := NewLoader(1).Finish()
+	set := NewLoader(nil, 1).Finish()
 	for version := uint64(2); version < 10; version++ {
 		set = set.Apply([]Change{{Binding: Binding{Key: "manifest", Version: version, Document: uint32(version)}}}, version)
 	}
@@ -190,7 +200,7 @@ func TestCollectDocumentsOmitsUnboundDocuments(t *testing.T) {
 
 func TestConcurrentLineagesAreIndependent(t *testing.T) {
 	base := newGenerator(1)
-	shared := NewLoader(1).Finish().Apply(base.generateCommit(keyspace.Range{}, 3000), base.version)
+	shared := NewLoader(selectCache(1), 1).Finish().Apply(base.generateCommit(keyspace.Range{}, 3000), base.version)
 	var writers sync.WaitGroup
 	for seed := range uint64(3) {
 		writers.Go(func() {
@@ -211,7 +221,7 @@ func TestConcurrentLineagesAreIndependent(t *testing.T) {
 func encodeSample(t testing.TB, writeCount int) (*generator, []byte) {
 	g := newGenerator(1)
 	var encoded bytes.Buffer
-	if err := NewLoader(1).Finish().Apply(g.generateCommit(keyspace.Range{}, writeCount), g.version).Encode(&encoded); err != nil {
+	if err := NewLoader(nil, 1).Finish().Apply(g.generateCommit(keyspace.Range{}, writeCount), g.version).Encode(&encoded); err != nil {
 		t.Fatal(err)
 	}
 	return g, encoded.Bytes()
@@ -262,5 +272,5 @@ func FuzzDecode(f *testing.F) {
 }
 
 func decodeAll(source io.Reader) (*Set, error) {
-	return Decode(source, keyspace.FullRange, func(int64) error { return nil })
+	return Decode(nil, source, keyspace.FullRange, func() error { return nil })
 }

@@ -11,7 +11,7 @@ func (s Span) GetEntry(index int) Entry { return s.leaf.getEntry(s.start + index
 
 // listDocuments returns the document of each entry, in buffer.
 func (s Span) listDocuments(buffer *[maxSlotCount]uint32) []uint32 {
-	slots, records := s.leaf.slots[s.start:s.end], s.leaf.records
+	slots, records := s.leaf.slots[s.start:s.end], s.leaf.loadPage().records
 	documents := buffer[:len(slots)]
 	for offset, index := range slots {
 		documents[offset] = records[index].document
@@ -31,7 +31,7 @@ func (v *View) VisitSpans(visit func(span Span, documents []uint32)) {
 
 // listTextDocuments is listDocuments without the entries that have no document.
 func (s Span) listTextDocuments(buffer *[maxSlotCount]uint32) []uint32 {
-	records, count := s.leaf.records, uint(0)
+	records, count := s.leaf.loadPage().records, uint(0)
 	for _, index := range s.leaf.slots[s.start:s.end] {
 		document := records[index].document
 		if buffer[count%maxSlotCount] = document; document != 0 {

@@ -15,17 +15,18 @@ func (v *View) Split(partCount int) []*View {
 		return v.parts
 	}
 	firstRank := sumTotals(v.root, keyspace.FullRange, keyspace.Range{End: v.keyRange.Start}).Count
-	v.parts = make([]*View, partCount)
+	parts := make([]*View, partCount)
 	start := v.keyRange.Start
-	for index := range v.parts {
+	for index := range parts {
 		partRange := keyspace.Range{Start: start, End: v.keyRange.End}
 		if index < partCount-1 {
 			partRange.End = v.root.findKeyByRank(firstRank + v.totals.Count*uint64(index+1)/uint64(partCount))
 		}
-		v.parts[index] = &View{root: v.root, version: v.version, keyRange: partRange, totals: sumTotals(v.root, keyspace.FullRange, partRange)}
+		parts[index] = &View{root: v.root, version: v.version, keyRange: partRange, totals: sumTotals(v.root, keyspace.FullRange, partRange)}
 		start = partRange.End
 	}
-	return v.parts
+	v.parts = parts
+	return parts
 }
 
 // FindKeyByRank returns the key that has rank lower keys at the last version. rank is below GetCount.

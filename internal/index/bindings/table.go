@@ -144,9 +144,9 @@ func newTable(view *View, beginStep func()) *table {
 // visitRecords visits the keys of t.view in order.
 func (t *table) visitRecords(visit func(position uint32, next record)) {
 	t.view.visitRecords("", func(leaf *node, start, end int) bool {
-		firstPosition := t.leafIndexes[leaf] * maxSlotCount
+		firstPosition, records := t.leafIndexes[leaf]*maxSlotCount, leaf.loadPage().records
 		for slot := start; slot < end; slot++ {
-			visit(firstPosition+uint32(slot), leaf.records[leaf.slots[slot]])
+			visit(firstPosition+uint32(slot), records[leaf.slots[slot]])
 		}
 		return true
 	})

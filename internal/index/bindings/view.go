@@ -17,8 +17,9 @@ type View struct {
 	keyRange keyspace.Range
 	totals   Totals
 
-	documentsOnce sync.Once
-	documents     DocumentSet
+	// documentsMutex guards documents, the result of GetDocuments.
+	documentsMutex sync.Mutex
+	documents      DocumentSet
 	// parts is the last result of Split.
 	partsMutex sync.Mutex
 	parts      []*View
@@ -112,8 +113,9 @@ func (l *leafVisitor) visitWholeSubtree(subtree *node) bool {
 // VisitEntries visits the entries from startKey onward, in key order, until visit returns false.
 func (v *View) VisitEntries(startKey string, visit func(Entry) bool) {
 	v.visitRecords(startKey, func(leaf *node, start, end int) bool {
+		loaded := leaf.loadPage()
 		for _, index := range leaf.slots[start:end] {
-			if !visit(Entry{page: &leaf.page, record: leaf.records[index]}) {
+			if !visit(loaded.getEntry(index)) {
 				return false
 			}
 		}

@@ -130,7 +130,7 @@ func (l *lineage) runBackfillPass(ctx context.Context, start coverage.Checkpoint
 
 // waitForSegmentMemory waits until there is memory for another segment. It fails only when ctx ends.
 func (l *lineage) waitForSegmentMemory(ctx context.Context) error {
-	for l.waitForMemoryBudget(ctx) {
+	for l.waitForSegmentBudget(ctx) {
 		l.mutex.Lock()
 		hasMemory := l.getSegmentMemoryBytesLocked() < maxBackfillMemoryBytes
 		l.mutex.Unlock()

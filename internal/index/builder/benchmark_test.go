@@ -76,6 +76,7 @@ func BenchmarkFollow(b *testing.B) {
 	host := &Host{config: Config{Environment: env, Catalog: generation.NewCatalog()}, store: generationstore.NewStore(env, b.TempDir()), backfillSlots: make(semaphore, 2)}
 	defer host.config.Catalog.Close()
 	registry := prometheus.NewRegistry()
+	host.openMemoryBudgets()
 	host.metrics = newMetrics(registry, host)
 	getWrittenBytes := func() float64 {
 		families, _ := registry.Gather()
@@ -89,7 +90,7 @@ func BenchmarkFollow(b *testing.B) {
 	owner := &partition{assignment: assignment{keyRange: keyspace.FullRange}, host: host, logger: env.Logger}
 	l := newLineage(owner, owner.getDirectory(0))
 	defer l.close(false)
-	l.tracker.FinishRound(bindings.NewLoader(0).Finish(), nil)
+	l.tracker.FinishRound(bindings.NewLoader(host.pages, 0).Finish(), nil)
 	l.startServing()
 	l.tasks.Start(l.maintainMemory)
 	l.tasks.Start(l.maintainDisk)

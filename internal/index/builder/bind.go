@@ -19,10 +19,11 @@ var errIDsExhausted = errors.New("the lineage has no document ids left and waits
 // changeBinder converts descriptors to changes, and gives each text body its document.
 type changeBinder struct {
 	lineage *lineage
-	// isQueueing sends new documents to the tokenizers while there is room. Others become missing.
-	isQueueing bool
-	changes    []bindings.Change
-	err        error
+	// isQueueing sends new documents to the tokenizers while their queue is below queueLimitBytes. Others become missing.
+	isQueueing      bool
+	queueLimitBytes int
+	changes         []bindings.Change
+	err             error
 	// replacements maps the documents of lost bodies to those of changes with the same content.
 	replacements map[uint32]uint32
 	traitsByType map[bodyType]typeTraits
@@ -66,8 +67,10 @@ func (b *changeBinder) getTypeTraits(descriptor *object.Descriptor) typeTraits {
 // bindCommits appends the changes of commits, and queues the bodies that the lineage has not seen.
 // It also returns changeBinder.replacements, which a scan does not need, since that binds every key again.
 func (l *lineage) bindCommits(changes []bindings.Change, commits []object.Commit, beginStep func()) ([]bindings.Change, map[uint32]uint32, error) {
+	queueLimitBytes := int(min(max(l.host.getBufferShareBytes(), minQueueBytes), maxQueueBytes))
 	l.mutex.Lock()
-	binder := changeBinder{lineage: l, isQueueing: l.getSegmentMemoryBytesLocked() <= maxSegmentMemoryBytes, changes: changes}
+	binder := changeBinder{lineage: l, isQueueing: l.getSegmentMemoryBytesLocked() <= maxSegmentMemoryBytes, queueLimitBytes: queueLimitBytes, changes: changes}
+	l.deferred.limitBytes = queueLimitBytes
 	l.mutex.Unlock()
 	for _, commit := range commits {
 		for _, mutation := range commit.Mutations {
@@ -142,7 +145,7 @@ func (b *changeBinder) bindPending() {
 		job, isQueued := tokenizerJob{document: change.Document, size: change.Size, tenant: getTenant(change.Key), descriptor: b.descriptors[index]}, false
 		if b.isQueueing && (b.isDeferred[index] || job.size > maxSmallBodyBytes && l.queue.bodyBytes > maxSharedBodyBytes) {
 			isQueued = l.deferJobLocked(job)
-		} else if b.isQueueing {
+		} else if b.isQueueing && l.queue.byteCount < b.queueLimitBytes {
 			isQueued = l.queue.pushJob(job)
 		}
 		if !isQueued {

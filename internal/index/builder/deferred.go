@@ -23,9 +23,8 @@ const (
 	maxSmallBodyBytes  = 16 << 10
 	// Once a lineage has maxTenantQueueCount queues, further tenants share overflowQueueCount others.
 	// That bounds the goroutines, and puts the documents of many small tenants into one segment.
-	maxTenantQueueCount   = 256
-	overflowQueueCount    = 16
-	maxOverflowQueueBytes = maxQueueBytes / 4 / overflowQueueCount
+	maxTenantQueueCount = 256
+	overflowQueueCount  = 16
 )
 
 // isDeferred reports whether indexing the body of descriptor may take longer than a round.
@@ -38,6 +37,8 @@ func getTenant(key string) string { return key[:strings.IndexByte(key, keyspace.
 
 // deferredDocuments holds the unindexed documents that have a queue for each tenant, so that no other body waits behind them.
 type deferredDocuments struct {
+	// limitBytes bounds queuedBytes.
+	limitBytes int
 	// documents includes those that are missing since their queue was full, and all of failed.
 	documents *roaring.Bitmap
 	// failed holds the documents for which an attempt has failed, and lastFailure the latest cause.
@@ -57,7 +58,7 @@ type deferredDocuments struct {
 }
 
 func newDeferredDocuments() deferredDocuments {
-	return deferredDocuments{documents: roaring.New(), failed: roaring.New(), unbound: roaring.New(), canceled: roaring.New(), queues: map[string]*tenantQueue{}}
+	return deferredDocuments{limitBytes: maxQueueBytes, documents: roaring.New(), failed: roaring.New(), unbound: roaring.New(), canceled: roaring.New(), queues: map[string]*tenantQueue{}}
 }
 
 func (d *deferredDocuments) recordFailure(documents []uint32, cause error) {
@@ -84,14 +85,14 @@ func (d *deferredDocuments) selectQueueName(tenant string) string {
 	return strconv.Itoa(int(crc32.ChecksumIEEE([]byte(tenant)) % overflowQueueCount))
 }
 
-// hasCapacity gives the tenants equal shares of half of maxQueueBytes. The other half is for those that arrive later.
+// hasCapacity gives the tenants equal shares of half of limitBytes. The other half is for those that arrive later.
 func (d *deferredDocuments) hasCapacity(tenant string) bool {
 	name := d.selectQueueName(tenant)
-	queue, maxBytes := d.queues[name], maxQueueBytes/2/max(1, len(d.queues))
+	queue, maxBytes := d.queues[name], d.limitBytes/2/max(1, len(d.queues))
 	if name != tenant {
-		maxBytes = maxOverflowQueueBytes
+		maxBytes = d.limitBytes / 4 / overflowQueueCount
 	}
-	return d.queuedBytes < maxQueueBytes && (queue == nil || queue.byteCount < maxBytes)
+	return d.queuedBytes < d.limitBytes && (queue == nil || queue.byteCount < maxBytes)
 }
 
 // deferJobLocked queues job for its tenant. It returns false if that queue is full.

@@ -15,7 +15,7 @@
 //
 // After a split, a merge or a move, handover.go keeps the old partition answering until the new
 // ones have caught up. restore.go rebuilds a past generation for a paged search whose lease has ended.
-// statelimit.go evicts partitions that do not fit in memory, and obstacles.go tells the leader why a partition does not advance.
+// memory.go keeps all partitions within the node's memory, and obstacles.go tells the leader why a partition does not advance.
 //
 // Invariants:
 //   - A generation equals the store at every version of its interval. Package coverage decides the

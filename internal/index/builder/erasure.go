@@ -86,7 +86,7 @@ func (l *lineage) prepareErasure(pass *erasurePass) bool {
 	return true
 }
 
-// IsErased reports whether the node's index files, also those of standbys and of evicted partitions, have nothing
+// IsErased reports whether the node's index files, also those of standbys and of failed partitions, have nothing
 // that the purges through the commit time purgeTimeMs have removed.
 func (h *Host) IsErased(purgeTimeMs uint64) bool {
 	return !h.store.HasDiscardedFiles() && !slices.ContainsFunc(h.store.ListLocations(), func(location generationstore.Location) bool {

@@ -108,8 +108,7 @@ func (l *lineage) loadFallbacks(ctx context.Context, sources []generationstore.S
 	for _, source := range sources {
 		for _, stored := range source.Fallbacks {
 			keyRange := topology.DecodeRange(stored.Range).Intersect(l.keyRange)
-			// Decoded bindings take a few times the size of their file. A fallback must not evict a partition.
-			if keyRange.IsEmpty() || 4*int64(stored.Bindings.GetSize()) > l.host.enforceStateLimit() || slices.Contains(l.partition.timedOutNodes, source.Node) {
+			if keyRange.IsEmpty() || slices.Contains(l.partition.timedOutNodes, source.Node) {
 				continue
 			}
 			if err := l.loadFallback(ctx, source, stored, keyRange); err != nil {

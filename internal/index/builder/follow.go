@@ -24,7 +24,9 @@ const (
 	maxRoundInterval   = 300 * time.Millisecond
 	fullLoadCommitRate = 6000
 	idlePollTimeout    = 2 * time.Second
-	maxPageBytes       = 16 << 20
+	// A page of changes takes about pageExpansionFactor times its size while it is applied.
+	minPageBytes, maxPageBytes = 256 << 10, 16 << 20
+	pageExpansionFactor        = 4
 	// maxGapDuration is how long a builder waits for the replicas to copy changes that they lack. The
 	// node that has them may never return.
 	maxGapDuration = 10 * time.Second
@@ -78,7 +80,7 @@ func hasUnreadPDF(set *bindings.Set) (isFound bool) {
 	return isFound
 }
 
-// isScanCheaper reports whether a scan fits in memory beside the bindings, and reads less than a replay would.
+// isScanCheaper reports whether a scan reads less than a replay would.
 // The range lies on most nodes, so a replay decodes the journals of about all commits in the cluster.
 func (l *lineage) isScanCheaper(ctx context.Context) bool {
 	ctx, cancel := context.WithTimeout(ctx, idlePollTimeout)
@@ -86,7 +88,11 @@ func (l *lineage) isScanCheaper(ctx context.Context) bool {
 	version, err := l.host.config.Sequencer.ReadVersion(ctx)
 	loaded := l.getCheckpoint()
 	maxReplayedCount := max(maxAlwaysReplayedCount, loaded.Bindings.GetCount()/keysPerReplayedCommit)
-	return err == nil && version > loaded.Through+maxReplayedCount && l.host.enforceStateLimit() > 2*loaded.Bindings.GetTreeBytes()
+	return err == nil && version > loaded.Through+maxReplayedCount
+}
+
+func (h *Host) getMaxPageBytes() int {
+	return int(min(max(h.getBufferShareBytes()/pageExpansionFactor, minPageBytes), maxPageBytes))
 }
 
 func (l *lineage) readChanges(ctx context.Context, after uint64, options shard.ChangeOptions) (shard.Changes, error) {
@@ -97,16 +103,16 @@ func (l *lineage) readChanges(ctx context.Context, after uint64, options shard.C
 // runRound applies one page of the journal, and then waits for the next round unless it is behind.
 // buffer is empty scratch space, which it returns for reuse.
 func (l *lineage) runRound(ctx context.Context, buffer []bindings.Change) ([]bindings.Change, error) {
-	if !l.waitForMemoryBudget(ctx) {
+	if !l.waitForSegmentBudget(ctx) {
 		return buffer, ctx.Err()
 	}
-	if err := l.partition.checkStateLimit(); err != nil {
+	if err := l.waitForPageMemory(ctx); err != nil {
 		return buffer, err
 	}
 	previous := l.getCheckpoint()
 	knownVersion := l.host.config.View.GetState().Watermarks.Version
 	// AwaitedVersion ends the poll at a commit in any range, since queries use the minimum over partitions.
-	options := shard.ChangeOptions{AwaitedVersion: previous.Through + 1, IsSpeculative: true, MaxWait: idlePollTimeout, MaxBytes: maxPageBytes}
+	options := shard.ChangeOptions{AwaitedVersion: previous.Through + 1, IsSpeculative: true, MaxWait: idlePollTimeout, MaxBytes: l.host.getMaxPageBytes()}
 	if previous.SourceNodes == nil {
 		options.MaxWait = 0
 	}
@@ -126,7 +132,7 @@ func (l *lineage) runRound(ctx context.Context, buffer []bindings.Change) ([]bin
 	l.host.timeline.recordVersion(page.Through, startTime)
 	interval := computeRoundInterval(page.Through-previous.Through, startTime.Sub(l.roundStartTime))
 	l.roundStartTime = startTime
-	if buffer, err = l.applyPageInParts(ctx, buffer, page); err == nil && page.Through >= knownVersion {
+	if buffer, err = l.applyPage(buffer, previous.Bindings, page); err == nil && page.Through >= knownVersion {
 		lifetime.Sleep(ctx, interval-time.Since(startTime))
 	}
 	return buffer, err
@@ -138,20 +144,6 @@ func computeRoundInterval(commitCount uint64, elapsed time.Duration) time.Durati
 	return max(roundInterval, time.Duration(min(1, commitRate/fullLoadCommitRate)*float64(maxRoundInterval)))
 }
 
-// applyPageInParts publishes one generation, or several if the heap has no room for all pages that page replaces.
-func (l *lineage) applyPageInParts(ctx context.Context, buffer []bindings.Change, page shard.Changes) ([]bindings.Change, error) {
-	for {
-		set := l.getCheckpoint().Bindings
-		part, err := l.fitPageToHeap(ctx, set, page)
-		if err == nil {
-			buffer, err = l.applyPage(buffer, set, part)
-		}
-		if page.Commits = page.Commits[len(part.Commits):]; err != nil || len(page.Commits) == 0 {
-			return buffer, err
-		}
-	}
-}
-
 // applyPage publishes the successor of set.
 func (l *lineage) applyPage(buffer []bindings.Change, set *bindings.Set, page shard.Changes) ([]bindings.Change, error) {
 	startTime, lease := time.Now(), l.host.config.Processors.NewLease()
@@ -161,9 +153,6 @@ func (l *lineage) applyPage(buffer []bindings.Change, set *bindings.Set, page sh
 		return nil, err
 	}
 	set = set.ApplyInSteps(changes, page.Through, lease.Acquire).ReplaceDocuments(replacements)
-	l.host.growthMutex.Lock()
-	defer l.host.growthMutex.Unlock()
-	set = l.compactNearLimit(set)
 	l.runLocked(func() { l.finishRoundLocked(set, page.SourceNodes, len(changes)) })
 	l.host.metrics.applySeconds.Observe(time.Since(startTime).Seconds())
 	clear(changes)

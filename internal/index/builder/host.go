@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	weighted "golang.org/x/sync/semaphore"
 	"golang.org/x/time/rate"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
@@ -23,6 +24,7 @@ import (
 	"github.com/palisade-docs/quire/internal/index/builder/generationstore"
 	"github.com/palisade-docs/quire/internal/index/extraction/subprocess"
 	"github.com/palisade-docs/quire/internal/index/generation"
+	"github.com/palisade-docs/quire/internal/index/paging"
 	"github.com/palisade-docs/quire/internal/ordering/feed"
 	"github.com/palisade-docs/quire/internal/ordering/sequencer"
 )
@@ -94,14 +96,11 @@ type Host struct {
 	writeFailureTime atomic.Pointer[time.Time]
 	// lastPurgeTimeMs is the time of the newest purge that pollPurges has seen.
 	lastPurgeTimeMs atomic.Uint64
-	// overloadBaseBytes is the memory of the indexes from which waitDuringOverload measures their growth.
-	overloadBaseBytes atomic.Int64
-	// heapReliefSlot is held by the one partition that frees memory for all that wait for it.
-	heapReliefSlot semaphore
-	// growthMutex keeps two rounds from relying on the same free memory.
-	growthMutex sync.Mutex
-	// evictionMutex precedes all mutexes but growthMutex.
-	evictionMutex sync.Mutex
+	pages           *paging.Cache
+	// scratchBytes is the budget of reserveScratchMemory.
+	scratchBytes *weighted.Weighted
+	// collections spaces the garbage collections that waitForPageMemory starts.
+	collections rate.Sometimes
 
 	// workers, unassignedSince and retireTimes belong to the goroutine of followView.
 	workers         map[assignment]worker
@@ -122,11 +121,12 @@ func Open(config Config) (*Host, error) {
 		config: config, store: generationstore.NewStore(config.Environment, config.Directory), tasks: lifetime.NewGroup(),
 		backfillSlots: make(semaphore, min(max(2, runtime.GOMAXPROCS(0)/coresPerTokenizer), maxTokenizerCount)),
 		workers:       map[assignment]worker{}, unassignedSince: map[uint64]time.Time{}, retireTimes: map[assignment]time.Time{},
-		partitions: map[uint64]*partition{}, mapReconciled: make(chan struct{}), discardSignal: lifetime.NewSignal(), heapReliefSlot: make(semaphore, 1),
+		partitions: map[uint64]*partition{}, mapReconciled: make(chan struct{}), discardSignal: lifetime.NewSignal(),
 		probeSignal: lifetime.NewSignal(),
 	}
 	h.deferredSlots = newTenantSlots(1 + max(1, runtime.GOMAXPROCS(0)/coresPerExtractor))
 	h.rebuildLimiter = newRebuildLimiter(runtime.GOMAXPROCS(0))
+	h.openMemoryBudgets()
 	h.metrics = newMetrics(config.Metrics, h)
 	config.Catalog.SetOnCorruption(func(partitionID uint64, err error) {
 		if current := h.findPartition(partitionID).getCurrent(); current != nil {
@@ -153,6 +153,7 @@ func Open(config Config) (*Host, error) {
 func (h *Host) Close() error {
 	h.tasks.Stop()
 	h.stopWorkers(func(assignment) bool { return true }, h.config.View.GetState().Map.GetIndexDropID())
+	h.pages.Close()
 	return nil
 }
 

@@ -3,7 +3,6 @@ package builder
 import (
 	"context"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -60,13 +59,14 @@ type lineage struct {
 	// memoryMergeSlot is held during a merge in memory, and while a flush selects its inputs.
 	memoryMergeSlot       semaphore
 	isCorruptionSuspected atomic.Bool
-	// These run while the lineage waits for a persist, fails to read its shards, and has failed documents.
-	persistWaitTimer, readFailureTimer, bodyFailureTimer conditionTimer
+	// These run while the lineage waits for a flush, fails to read its shards, and has failed documents.
+	flushWaitTimer, readFailureTimer, bodyFailureTimer conditionTimer
 	// These belong to the goroutine of followJournal.
 	roundStartTime time.Time
 	feedTail       shard.FeedTail
 
-	mutex   sync.Mutex
+	// mutex is held during the reads and writes of the content table's pages.
+	mutex   channelMutex
 	tracker *coverage.Tracker
 	// segments have disjoint documents, which include every indexed one.
 	segments []*textSegment
@@ -99,15 +99,12 @@ type lineage struct {
 	persistedChangeCount uint64
 	// These bound the documents of the checkpoints in manifest and in lastSweep.
 	persistedNextDocument, sweptNextDocument uint32
-	// persistedStateBytes is getStateBytesLocked for the state in manifest.
-	persistedStateBytes int64
-	isPersistUrgent     bool
+	isPersistUrgent                          bool
 	// wasLastPersistQuiet is set once the persists have the phase of quietPersistInterval.
 	wasLastPersistQuiet bool
 	handover            handoverState
 	// handoverBindings is the state in the final manifest, or nil without a successor on this node.
 	handoverBindings *bindings.Set
-	shared           sharedBindings
 	// fallbackRanges are those of the fallbacks that the lineage serves. storedFallbacks are for its successors.
 	fallbackRanges  []keyspace.Range
 	storedFallbacks []*builderpb.Manifest
@@ -117,8 +114,8 @@ func newLineage(owner *partition, directory *generationstore.Directory) *lineage
 	return &lineage{
 		host: owner.host, partition: owner, keyRange: owner.keyRange, directory: directory,
 		rebuildCount: owner.host.config.View.GetState().Map.IndexRebuildCount, tasks: lifetime.NewGroup(),
-		backfillSignal: lifetime.NewSignal(), mergeSignal: lifetime.NewSignal(), diskSignal: lifetime.NewSignal(), memoryMergeSlot: make(semaphore, 1),
-		tracker: coverage.NewTracker(), deferred: newDeferredDocuments(), recovery: recoveryRebuild, progress: recoveryProgress{isActive: true},
+		backfillSignal: lifetime.NewSignal(), mergeSignal: lifetime.NewSignal(), diskSignal: lifetime.NewSignal(), memoryMergeSlot: make(semaphore, 1), mutex: make(channelMutex, 1),
+		tracker: coverage.NewTracker(owner.host.pages), deferred: newDeferredDocuments(), recovery: recoveryRebuild, progress: recoveryProgress{isActive: true},
 	}
 }
 
@@ -127,7 +124,6 @@ func (l *lineage) start() {
 	if l.getCheckpoint().Bindings != nil {
 		l.host.metrics.recoveries.WithLabelValues(l.recovery).Inc()
 	}
-	l.runLocked(func() { l.persistedStateBytes = l.getStateBytesLocked(l.tracker.GetNewestCheckpoint().Bindings) })
 	l.backfillSignal.Send()
 	l.startTask(l.followJournal)
 	l.startTask(l.runBackfill)

@@ -2,69 +2,146 @@ package builder
 
 import (
 	"context"
+	"errors"
+	"runtime"
 	"time"
 
+	weighted "golang.org/x/sync/semaphore"
+
 	"github.com/palisade-docs/quire/internal/base/lifetime"
-	"github.com/palisade-docs/quire/internal/index/bindings"
+	"github.com/palisade-docs/quire/internal/index/paging"
+	"github.com/palisade-docs/quire/internal/storage/disk"
 )
 
-// Splits and moves bound the size of a partition, and both wait for disks: a predecessor follows its
-// whole range until its successors have copied its files. So the lineages of a node share a budget for
-// the memory that they have gained since their last persists. While it is exceeded, each lineage above an
-// equal share stops reading commits and bodies until it has persisted. A predecessor persists only once,
-// so it may stay behind, and the controller then prefers its successors. See journal/disk-faults.md.
+// Bindings, content tables and the document tables of segments are pages of one cache. All other memory that grows
+// with the objects is a buffer, and each kind of buffer has a budget for the whole node. See journal/index-paging.md.
 
 const (
-	// The budget is the node's memory divided by unpersistedMemoryDivisor.
-	unpersistedMemoryDivisor = 16
-	// memoryPollInterval is how often a task that waits for a flush or a persist checks again.
+	pageFileName = "pages"
+	// The cache has the node's memory divided by pageMemoryDivisor, and each kind of buffer that divided by bufferMemoryDivisor.
+	pageMemoryDivisor   = 4
+	bufferMemoryDivisor = 16
+	// The indexes stop advancing while what remains of their evicted pages exceeds maxOverheadEighths of the memory, and
+	// minOverheadBytes. A rebuild stops earlier, at maxRebuildOverheadEighths.
+	maxOverheadEighths        = 3
+	maxRebuildOverheadEighths = 2
+	minOverheadBytes          = 4 << 20
+	collectionInterval        = 5 * time.Second
+	// scratchBytesPerKey is what a load or a persist needs temporarily.
+	scratchBytesPerKey = 32
+	// memoryPollInterval is how often a task that waits for a flush checks again.
 	memoryPollInterval = 20 * time.Millisecond
 )
 
-// getStateBytesLocked returns the size of the content table and of set, which may be nil.
-func (l *lineage) getStateBytesLocked(set *bindings.Set) int64 {
-	if set == nil {
-		return l.tracker.GetMemoryBytes()
+var errPageLost = errors.New("a page of the node's indexes is unreadable")
+
+func (h *Host) openMemoryBudgets() {
+	fs := h.config.FS
+	if h.config.Disk != nil {
+		fs = disk.DisableSpaceWaits(h.config.Disk) // Searches write pages too.
 	}
-	return l.tracker.GetMemoryBytes() + set.GetMemoryBytes()
+	h.scratchBytes, h.collections.Interval = weighted.NewWeighted(h.getBufferBudgetBytes()), collectionInterval
+	h.pages = paging.NewCache(paging.Config{
+		FS: fs, Path: fs.PathJoin(h.config.Directory, pageFileName), LimitBytes: h.getPageLimitBytes(),
+		CheckSpace: h.config.Disk.CheckDisposableSpace, OnLoss: h.reloadPartitions,
+	})
 }
 
-// getUnpersistedBytes returns the bytes that count toward the budget. It returns 0 if l is nil.
-func (l *lineage) getUnpersistedBytes() int64 {
+func (h *Host) getPageLimitBytes() int64 { return h.config.GetMemoryBytes() / pageMemoryDivisor }
+
+func (h *Host) getBufferBudgetBytes() int64 { return h.config.GetMemoryBytes() / bufferMemoryDivisor }
+
+// getBufferShareBytes returns one partition's part of a budget.
+func (h *Host) getBufferShareBytes() int64 {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return h.getBufferBudgetBytes() / int64(max(1, len(h.partitions)))
+}
+
+// estimateResidentBytes returns the memory of pages whose total size is pageBytes.
+func (h *Host) estimateResidentBytes(pageBytes int64) int64 {
+	statistics := h.pages.GetStatistics()
+	return int64(float64(pageBytes) * min(1, float64(statistics.ResidentBytes+statistics.OverheadBytes)/float64(max(1, statistics.TotalBytes))))
+}
+
+// reloadPartitions follows the loss of a page, which may belong to any of them.
+func (h *Host) reloadPartitions(cause error) {
+	h.config.Logger.Warn("the node's index partitions are loaded again from their files; check its disk", "error", cause)
+	h.metrics.damagedFiles.Inc()
+	h.recordWriteFailure()
+	for _, running := range h.listPartitions() {
+		running.interruptLineages(errPageLost)
+	}
+}
+
+// reserveScratchMemory waits until a task may allocate in proportion to keyCount. release may be repeated.
+func (h *Host) reserveScratchMemory(ctx context.Context, keyCount uint64) (release func(), err error) {
+	byteCount := min(int64(keyCount)*scratchBytesPerKey, h.getBufferBudgetBytes())
+	if err := h.scratchBytes.Acquire(ctx, byteCount); err != nil {
+		return nil, err
+	}
+	return func() {
+		h.scratchBytes.Release(byteCount)
+		byteCount = 0
+	}, nil
+}
+
+// waitForPageMemory waits until the lineage may create pages. It fails only when ctx ends.
+func (l *lineage) waitForPageMemory(ctx context.Context) error {
+	h, p := l.host, l.partition
+	overheadTimer, eighthCount := &p.overheadTimer, int64(maxOverheadEighths)
+	if current := p.getCurrent(); current != nil && current != l {
+		overheadTimer, eighthCount = &p.suspensionTimer, maxRebuildOverheadEighths
+	}
+	defer overheadTimer.setCondition(false)
+	defer p.pageWriteTimer.setCondition(false)
+	maxOverheadBytes := max(h.config.GetMemoryBytes()/8, minOverheadBytes/maxOverheadEighths) * eighthCount
+	for retries := (backoff{}); ctx.Err() == nil; {
+		err, isFull := h.pages.Reclaim(), h.pages.GetStatistics().OverheadBytes > maxOverheadBytes
+		if err == nil && !isFull {
+			return nil
+		}
+		if p.pageWriteTimer.setCondition(err != nil); err != nil {
+			h.recordWriteFailure()
+		}
+		h.collections.Do(runtime.GC) // Dead pages count until a collection, which an idle process does not start.
+		if retries.sleep(ctx) {
+			overheadTimer.setCondition(isFull)
+			p.logger.Warn("the index waits for memory; check the disk, or add memory or nodes", "has_too_many_pages", isFull, "write_error", err)
+		}
+	}
+	return ctx.Err()
+}
+
+// getSegmentMemoryBytes returns 0 if l is nil.
+func (l *lineage) getSegmentMemoryBytes() int64 {
 	if l == nil {
 		return 0
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	stateBytes := l.getStateBytesLocked(l.tracker.GetNewestCheckpoint().Bindings)
-	return max(0, stateBytes-l.persistedStateBytes) + l.getSegmentMemoryBytesLocked()
+	return l.getSegmentMemoryBytesLocked()
 }
 
-func (l *lineage) exceedsMemoryBudget() bool {
-	budgetBytes, partitions := l.host.config.GetMemoryBytes()/unpersistedMemoryDivisor, l.host.listPartitions()
-	if l.getUnpersistedBytes() <= budgetBytes/int64(max(len(partitions), 1)) {
+// exceedsSegmentBudget reports whether the node's segments without a file exceed their budget, and those of l their share.
+func (l *lineage) exceedsSegmentBudget() bool {
+	if l.getSegmentMemoryBytes() <= l.host.getBufferShareBytes() {
 		return false
 	}
-	for _, running := range partitions {
+	budgetBytes := l.host.getBufferBudgetBytes()
+	for _, running := range l.host.listPartitions() {
 		current, replacement := running.getLineages()
-		budgetBytes -= current.getUnpersistedBytes() + replacement.getUnpersistedBytes()
+		budgetBytes -= current.getSegmentMemoryBytes() + replacement.getSegmentMemoryBytes()
 	}
 	return budgetBytes < 0
 }
 
-// waitForMemoryBudget requests persists until the lineage may grow. It returns false if ctx ends first.
-func (l *lineage) waitForMemoryBudget(ctx context.Context) bool {
-	defer l.persistWaitTimer.setCondition(false)
-	for l.exceedsMemoryBudget() {
-		l.persistWaitTimer.setCondition(true)
-		l.mutex.Lock()
-		wasUrgent := l.isPersistUrgent
-		l.isPersistUrgent = true
-		l.mutex.Unlock()
-		if !wasUrgent {
-			l.diskSignal.Send()
-		}
-		if !lifetime.Sleep(ctx, memoryPollInterval) {
+// waitForSegmentBudget requests flushes until the lineage may build segments. It returns false if ctx ends first.
+func (l *lineage) waitForSegmentBudget(ctx context.Context) bool {
+	defer l.flushWaitTimer.setCondition(false)
+	for l.exceedsSegmentBudget() {
+		l.flushWaitTimer.setCondition(true)
+		if l.diskSignal.Send(); !lifetime.Sleep(ctx, memoryPollInterval) {
 			return false
 		}
 	}

@@ -1,15 +1,18 @@
 package builder_test
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"strings"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/palisade-docs/quire"
@@ -18,9 +21,9 @@ import (
 )
 
 const (
-	// smallMemoryBytes gives the builders of a node a budget of 64 KiB.
+	// smallMemoryBytes gives the builders of a node 64 KiB for segments, and 256 KiB for pages.
 	smallMemoryBytes = 1 << 20
-	// maxStalledPartitionBytes adds one round, and the doubling of the content table, to that budget.
+	// maxStalledPartitionBytes is reached only if both are nearly full.
 	maxStalledPartitionBytes = 256 << 10
 	loadCommitCount          = 60
 )
@@ -67,7 +70,6 @@ func TestStalledDiskBoundsTheMemoryOfAPartition(t *testing.T) {
 	})
 }
 
-// A predecessor that has reached the budget never persists again, so its successors must replace it.
 func TestSplitsFinishAfterAStallAtTheMemoryBudget(t *testing.T) {
 	t.Parallel()
 	for stalledIndex := range 3 {
@@ -110,60 +112,88 @@ func configureSmallMemory(nodeIndex int, config *node.Config) {
 	config.MemoryBytes = 8 << 20
 }
 
-func TestPartitionAboveTheStateLimitIsEvictedUntilKeysAreDeleted(t *testing.T) {
+const pageFilePath = indexPath + "/pages"
+
+// checkIndexesWithinLimit also checks that the first partition has pages on disk.
+func (f *fixture) checkIndexesWithinLimit() {
+	f.t.Helper()
+	f.checkIndexes()
+	const maxBytes = 8 << 20 / 3
+	if status := f.getStatus()[0]; status.MemoryBytes > maxBytes {
+		f.t.Errorf("the partition has %d bytes in memory, expected at most %d", status.MemoryBytes, maxBytes)
+	}
+	_, err := f.GetFS(0).Stat(pageFilePath)
+	f.requireNoError(err)
+}
+
+func TestPartitionThatExceedsTheMemoryAnswersExactly(t *testing.T) {
 	runClusterTest(t, testcluster.Options{ConfigureNode: configureSmallMemory}, func(f *fixture) {
 		f.populate()
-		f.putLongKeys(16)
-		for range 2 {
-			time.Sleep(30 * time.Second)
-			if status := f.getStatus()[0]; status.State != "out_of_memory" {
-				f.t.Fatalf("the partition is %s with %d bytes, expected out_of_memory", status.State, status.MemoryBytes)
-			}
-			f.expectPendingScopes(0, "acme/")
-			f.Restart(0)
-		}
-		for commitIndex := range 16 {
-			f.commit(func(tx *quire.Tx) { tx.DeletePrefix(fmt.Sprintf("acme/long/%d/", commitIndex)) })
-		}
-		f.waitForPartitions("every partition follows", func(status quire.IndexPartitionStatus) bool {
-			return status.State == "following" && status.ObjectCount < 500
-		})
-		f.checkIndexes()
+		f.putLongKeys(12)
+		f.putNotes("acme/notes/", 1000)
+		f.checkIndexesWithinLimit()
+		f.commit(func(tx *quire.Tx) { tx.MovePrefix("acme/long/3/", "acme/moved/") })
+		f.commit(func(tx *quire.Tx) { tx.DeletePrefix("acme/long/5/") })
+		f.Restart(0)
+		f.checkIndexesWithinLimit()
 	})
 }
 
-func TestRebuildWithoutMemoryForTwoLineagesKeepsAnswering(t *testing.T) {
-	for name, releaseMemory := range map[string]func(*fixture){
-		"drop": func(f *fixture) { f.requireNoError(f.client.DropIndexes(f.t.Context())) },
-		"deletes": func(f *fixture) {
-			for commitIndex := range 6 {
-				f.commit(func(tx *quire.Tx) { tx.DeletePrefix(fmt.Sprintf("acme/long/%d/", commitIndex)) })
-				time.Sleep(5 * time.Second)
-			}
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			runClusterTest(t, testcluster.Options{ConfigureNode: configureSmallMemory}, func(f *fixture) {
-				f.putLongKeys(6)
-				f.populate()
-				f.commit(func(tx *quire.Tx) { tx.Put("acorn/note", []byte("budget")) })
-				f.checkIndexes()
-				f.requireNoError(f.client.RebuildIndexes(f.t.Context()))
-				for range 100 {
-					time.Sleep(300 * time.Millisecond)
-					_, _, err := f.searchAll(quire.MatchText("budget"), quire.InScope("acorn/"), quire.WithMaxWait(time.Second))
-					f.requireNoError(err)
-				}
-				for range 2 {
-					f.waitUntil("the rebuild is suspended", func() bool { return f.getStatus()[0].State == "waiting_for_memory" })
-					f.Restart(0)
-				}
-				releaseMemory(f)
-				f.waitForPartitions("every partition follows", func(status quire.IndexPartitionStatus) bool { return status.State == "following" })
-				f.checkIndexes()
-			})
+func TestRebuildWithoutMemoryForTwoLineagesFinishes(t *testing.T) {
+	runClusterTest(t, testcluster.Options{ConfigureNode: configureSmallMemory}, func(f *fixture) {
+		f.putLongKeys(6)
+		f.populate()
+		f.requireNoError(f.client.RebuildIndexes(f.t.Context()))
+		f.waitUntil("the rebuild has finished", func() bool {
+			_, _, err := f.searchAll(quire.MatchText("alpha"), quire.InScope("acme/"), quire.WithMaxWait(time.Second))
+			f.requireNoError(err)
+			return f.getStatus()[0].State == "following"
 		})
-	}
+		f.checkIndexesWithinLimit()
+	})
+}
+
+func TestDamagedPagesReloadThePartitionFromItsFiles(t *testing.T) {
+	runClusterTest(t, testcluster.Options{ConfigureNode: configureSmallMemory}, func(f *fixture) {
+		f.putLongKeys(6)
+		f.waitForStandbys(f.populate())
+		tokenizedCount := f.getStatus()[0].TokenizedCount
+		file, err := f.GetFS(0).OpenReadWrite(pageFilePath, vfs.WriteCategoryUnspecified)
+		f.requireNoError(err)
+		info, err := file.Stat()
+		f.requireNoError(err)
+		_, err = file.WriteAt(make([]byte, info.Size()), 0)
+		f.requireNoError(errors.Join(err, file.Close()))
+		// The first attempt fails, and the client's retry gets an exact answer.
+		f.checkIndexes()
+		f.expectRecovery(0, "journal", tokenizedCount)
+	})
+}
+
+func TestUnwritablePagesStopOnlyTheGrowthOfAPartition(t *testing.T) {
+	var isFailing atomic.Bool
+	options := testcluster.Options{ConfigureNode: func(nodeIndex int, config *node.Config) {
+		configureSmallMemory(nodeIndex, config)
+		config.FS = errorfs.Wrap(config.FS, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if operation.Path == pageFilePath && operation.Kind.ReadOrWrite() == errorfs.OpIsWrite && isFailing.Load() {
+				return syscall.ENOSPC
+			}
+			return nil
+		}))
+	}}
+	runClusterTest(t, options, func(f *fixture) {
+		f.populate()
+		isFailing.Store(true)
+		f.putLongKeys(12)
+		f.waitForSentence("cannot advance until their files are written", false)
+		if count := f.getStatus()[0].ObjectCount; count > 6*500 {
+			f.t.Errorf("the partition has %d objects, expected at most half of them", count)
+		}
+		_, _, err := f.searchAll(quire.MatchText("alpha"), quire.InScope("acme/"))
+		f.requireNoError(err)
+		isFailing.Store(false)
+		f.checkIndexesWithinLimit()
+	})
 }
 
 func TestRebuildSplitsABatchOfLargeDescriptors(t *testing.T) {
@@ -183,7 +213,7 @@ func TestRebuildSplitsABatchOfLargeDescriptors(t *testing.T) {
 	})
 }
 
-func TestFolderMovesEvictNoPartitionWhoseKeysFit(t *testing.T) {
+func TestFolderMovesOfPagedKeysKeepThePartitionFollowing(t *testing.T) {
 	runClusterTest(t, testcluster.Options{ConfigureNode: configureSmallMemory}, func(f *fixture) {
 		f.putLongKeys(5)
 		f.commit(func(tx *quire.Tx) { tx.Put("acorn/note", []byte("budget")) })

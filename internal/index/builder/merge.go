@@ -154,5 +154,6 @@ func (l *lineage) writeMergedSegment(ctx context.Context, inputs []*segment.Segm
 		return nil, err
 	}
 	l.host.metrics.writtenBytes.Add(float64(file.Size))
+	merged.EnablePaging(l.host.pages)
 	return &textSegment{Segment: merged, file: file}, nil
 }

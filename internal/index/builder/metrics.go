@@ -24,6 +24,12 @@ func newMetrics(registerer prometheus.Registerer, host *Host) metrics {
 	factory.NewGaugeFunc(
 		prometheus.GaugeOpts{Name: prefix + "lag_seconds", Help: "Largest lag of a path or text generation on this node."},
 		func() float64 { return host.getMaxLag().Seconds() })
+	factory.NewCounterFunc(
+		prometheus.CounterOpts{Name: prefix + "page_reads_total", Help: "Index pages read from disk, since they did not fit in memory."},
+		func() float64 { return float64(host.pages.GetStatistics().ReadCount) })
+	factory.NewCounterFunc(
+		prometheus.CounterOpts{Name: prefix + "page_writes_total", Help: "Index pages written to disk, since they did not fit in memory."},
+		func() float64 { return float64(host.pages.GetStatistics().WriteCount) })
 	return metrics{
 		appliedChanges:      newCounter("applied_changes_total", "Key changes read from the change journals."),
 		tokenizedDocuments:  newCounter("tokenized_documents_total", "Bodies read and tokenized. A move or copy inside a partition adds none."),

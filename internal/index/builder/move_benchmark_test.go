@@ -38,8 +38,9 @@ func measureMoves(b *testing.B, descriptor object.Descriptor) {
 	}
 	defer env.Server.Close()
 	host := &Host{config: Config{Environment: env}, store: generationstore.NewStore(env, b.TempDir())}
+	host.openMemoryBudgets()
 	owner := &partition{assignment: assignment{keyRange: keyspace.FullRange}, host: host, logger: env.Logger}
-	l, set := newLineage(owner, owner.getDirectory(0)), bindings.NewLoader(1).Finish()
+	l, set := newLineage(owner, owner.getDirectory(0)), bindings.NewLoader(host.pages, 1).Finish()
 	random, renameCounts, version := rand.New(rand.NewPCG(1, 2)), make([]int, folderCount), uint64(1<<40)
 	descriptor.WriteTimeMs, descriptor.ChangeTimeMs = 1.8e12, 1.8e12+1e6
 	var changes []bindings.Change

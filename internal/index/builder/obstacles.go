@@ -39,9 +39,12 @@ func (p *partition) fillObstacle(report *topologypb.IndexPartitionReport) {
 		timer    *conditionTimer
 		obstacle topologypb.IndexObstacle
 	}
-	candidates := []timedObstacle{{&p.defectTimer, topologypb.IndexObstacle_INDEX_OBSTACLE_DEFECT}, {&p.evictionTimer, topologypb.IndexObstacle_INDEX_OBSTACLE_MEMORY}}
+	candidates := []timedObstacle{
+		{&p.defectTimer, topologypb.IndexObstacle_INDEX_OBSTACLE_DEFECT}, {&p.overheadTimer, topologypb.IndexObstacle_INDEX_OBSTACLE_MEMORY},
+		{&p.pageWriteTimer, topologypb.IndexObstacle_INDEX_OBSTACLE_DISK},
+	}
 	if l := p.getCurrent(); l != nil {
-		candidates = append(candidates, timedObstacle{&l.persistWaitTimer, topologypb.IndexObstacle_INDEX_OBSTACLE_DISK},
+		candidates = append(candidates, timedObstacle{&l.flushWaitTimer, topologypb.IndexObstacle_INDEX_OBSTACLE_DISK},
 			timedObstacle{&l.readFailureTimer, topologypb.IndexObstacle_INDEX_OBSTACLE_SHARDS}, timedObstacle{&l.bodyFailureTimer, topologypb.IndexObstacle_INDEX_OBSTACLE_BODIES})
 	}
 	for _, candidate := range append(candidates, timedObstacle{&p.suspensionTimer, topologypb.IndexObstacle_INDEX_OBSTACLE_REBUILD_MEMORY}) {
@@ -50,9 +53,8 @@ func (p *partition) fillObstacle(report *topologypb.IndexPartitionReport) {
 			break
 		}
 	}
-	if record := p.eviction.Load(); record != nil && report.Obstacle == topologypb.IndexObstacle_INDEX_OBSTACLE_MEMORY {
-		report.StateBytes, report.ObjectCount = record.stateBytes, max(report.ObjectCount, record.objectCount)
-		report.SplitKey, report.SplitFraction = []byte(record.split.key), record.split.lowerFraction
+	if report.Obstacle != topologypb.IndexObstacle_INDEX_OBSTACLE_DISK && p.host.config.Disk.IsStalled() && p.host.pages.GetStatistics().IsBusy {
+		report.Obstacle, report.ObstacleMs = topologypb.IndexObstacle_INDEX_OBSTACLE_DISK, 0
 	}
 }
 

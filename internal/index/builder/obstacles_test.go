@@ -1,7 +1,6 @@
 package builder_test
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -27,10 +26,6 @@ func (f *fixture) waitForSentence(text string, isNotice bool) {
 	})
 }
 
-func configureMemory(memoryBytes ...int64) func(int, *node.Config) {
-	return func(nodeIndex int, config *node.Config) { config.MemoryBytes = memoryBytes[nodeIndex] }
-}
-
 // injectIndexFault sets smallMemoryBytes, and calls inject before each creation of an index file.
 func injectIndexFault(inject func(nodeIndex int) error) func(int, *node.Config) {
 	return func(nodeIndex int, config *node.Config) {
@@ -42,57 +37,6 @@ func injectIndexFault(inject func(nodeIndex int) error) func(int, *node.Config) 
 			return nil
 		}))
 	}
-}
-
-func TestEvictedPartitionSplitsOverOtherNodes(t *testing.T) {
-	for _, shouldRestart := range []bool{false, true} {
-		t.Run(fmt.Sprint("restart ", shouldRestart), func(t *testing.T) {
-			var isPlanning atomic.Bool
-			runClusterTest(t, testcluster.Options{ConfigureNode: func(nodeIndex int, config *node.Config) {
-				if config.MemoryBytes = 8 << 20; shouldRestart && !isPlanning.Load() {
-					disablePlacement(nodeIndex, config)
-				}
-			}}, func(f *fixture) {
-				f.putLongKeys(14)
-				if shouldRestart {
-					f.waitForSentence("do not fit in memory", false)
-					isPlanning.Store(true)
-					f.CutPower(0, 1, 2)
-					for nodeIndex := range f.GetNodeCount() {
-						f.Restart(nodeIndex)
-					}
-				}
-				f.waitUntil("all keys are searchable", func() bool {
-					result, err := f.client.Search(f.t.Context(), quire.MatchPrefix(""), quire.WithPageSize(1))
-					return err == nil && result.Total == 14*500
-				})
-				f.WaitUntilHealthy(waitTimeout)
-			})
-		})
-	}
-}
-
-func TestTenantThatFitsNowhereStopsOnlyItsOwnSearches(t *testing.T) {
-	runClusterTest(t, testcluster.Options{ConfigureNode: configureMemory(8<<20, 8<<20, 8<<20)}, func(f *fixture) {
-		f.putLongKeys(30)
-		version := f.commit(func(tx *quire.Tx) {
-			tx.Put("aardvark/note", []byte("budget"))
-			tx.Put("acorn/note", []byte("budget"))
-		})
-		time.Sleep(2 * time.Minute)
-		partitionCount := len(f.getStatus())
-		for range 30 {
-			time.Sleep(2 * time.Second)
-			for _, scope := range []string{"aardvark/", "acorn/"} {
-				_, _, err := f.searchAll(quire.MatchText("budget"), quire.InScope(scope), quire.WithMinVersion(version), quire.WithMaxWait(time.Second))
-				f.requireNoError(err)
-			}
-		}
-		f.waitForSentence("do not fit in memory", false)
-		if laterCount := len(f.getStatus()); laterCount != partitionCount {
-			f.t.Errorf("the partition count changed from %d to %d without a commit", partitionCount, laterCount)
-		}
-	})
 }
 
 func TestUnwritableBuilderLosesItsPartition(t *testing.T) {

@@ -9,7 +9,7 @@ import (
 )
 
 func TestQueueCountIsIndependentOfTenantCount(t *testing.T) {
-	l := &lineage{host: &Host{deferredSlots: newTenantSlots(2)}, tasks: lifetime.NewGroup(), tracker: coverage.NewTracker(), deferred: newDeferredDocuments()}
+	l := &lineage{host: &Host{deferredSlots: newTenantSlots(2)}, mutex: make(channelMutex, 1), tasks: lifetime.NewGroup(), tracker: coverage.NewTracker(nil), deferred: newDeferredDocuments()}
 	l.tasks.Stop() // No worker starts, so every job stays queued.
 	for document := range uint32(20_000) {
 		if !l.deferJobLocked(tokenizerJob{document: document, tenant: fmt.Sprint(document, "/")}) {

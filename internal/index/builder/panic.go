@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"runtime/debug"
+
+	"github.com/palisade-docs/quire/internal/index/paging"
 )
 
 var errDefect = errors.New("a task of the partition panicked")
@@ -16,13 +18,13 @@ func (p *partition) recoverPanic() {
 		return
 	}
 	p.hasPanicked.Store(true)
+	if _, isLoss := cause.(paging.LossError); isLoss {
+		p.interruptLineages(errPageLost) // The files are intact.
+		return
+	}
 	p.defectTimer.setCondition(true)
 	p.logger.Error("an index builder panicked; its partition is rebuilt", "cause", cause, "stack", string(debug.Stack()))
-	p.host.evictionMutex.Lock()
-	defer p.host.evictionMutex.Unlock()
-	if p.cancelLineages != nil {
-		p.cancelLineages(errDefect)
-	}
+	p.interruptLineages(errDefect)
 }
 
 // runRecovering returns normally after a panic of task.

@@ -14,7 +14,11 @@ import (
 	"github.com/palisade-docs/quire/internal/index/builder/generationstore"
 )
 
-const replacementPollInterval = 100 * time.Millisecond
+const (
+	replacementPollInterval = 100 * time.Millisecond
+	// defectRestartDelay is the time from a panic until the partition is built again.
+	defectRestartDelay = 20 * time.Second
+)
 
 // partition builds one key range.
 type partition struct {
@@ -36,28 +40,18 @@ type partition struct {
 	// publishedCounts numbers the generations of each kind.
 	publishedCounts [2]atomic.Uint64
 
-	// The host's evictionMutex guards cancelLineages, cancelRebuild and the changes of isEvicted.
-	cancelLineages context.CancelCauseFunc
-	isEvicted      atomic.Bool
-	// cancelRebuild is nil unless the partition has a replacement that may be suspended.
-	cancelRebuild      context.CancelFunc
-	isRebuildSuspended atomic.Bool
-	// wasEvicted stays set after an eviction.
-	wasEvicted atomic.Bool
-	// eviction is nil unless the partition has been evicted with bindings, and has not loaded its keys since.
-	eviction atomic.Pointer[evictionRecord]
 	// hasPanicked is set from a panic until the lineages are closed.
 	hasPanicked atomic.Bool
-	// evictionTimer runs until the partition has loaded its keys again, and defectTimer until it has indexed their text.
-	evictionTimer, defectTimer, suspensionTimer conditionTimer
+	// defectTimer runs from a panic until the partition has indexed its text again. The others run during waitForPageMemory.
+	defectTimer, overheadTimer, suspensionTimer, pageWriteTimer conditionTimer
 	// timedOutNodes are the sources that the current recovery skips. It belongs to the goroutine of runLineages.
 	timedOutNodes []topology.NodeID
-	// loadingBytes is the sum of the loadingCharges.
-	loadingBytes atomic.Int64
 
 	mutex sync.Mutex
 	// current is nil while the partition loads. replacement is nil except during a rebuild.
 	current, replacement *lineage
+	// cancelLineages ends the current call of runLineages. It is nil before the first.
+	cancelLineages context.CancelCauseFunc
 }
 
 // startPartition starts building. copyHolders are the nodes that may have a generation of the range.
@@ -70,38 +64,46 @@ func startPartition(
 		lostRanges: lostRanges.Intersect(keyspace.NewRangeSet(assigned.keyRange)),
 	}
 	p.tasks.Start(func(ctx context.Context) {
-		for sources := p.requestHandovers(ctx, predecessors); ; sources = nil {
-			residence := p.beginResidence(ctx)
-			if p.runRecovering(func() { p.runLineages(residence, sources, copyHolders) }); ctx.Err() != nil {
-				return
+		var retries backoff
+		for sources := p.requestHandovers(ctx, predecessors); ctx.Err() == nil; sources = nil {
+			runContext, cancel := context.WithCancelCause(ctx)
+			p.setCancellation(cancel)
+			if p.runRecovering(func() { p.runLineages(runContext, sources, copyHolders) }); ctx.Err() == nil {
+				p.unloadLineages(ctx)
+				retries.sleep(ctx)
 			}
-			p.runRecovering(p.unloadLineages)
-			if p.hasPanicked.Swap(false) {
-				p.host.store.RemoveDirectories(func(location generationstore.Location) bool { return location.PartitionID == p.id })
-			}
-			if summary := p.summary.Load(); summary != nil {
-				p.summary.Store(&partitionSummary{objectCount: summary.objectCount})
-			}
-			if !lifetime.Sleep(ctx, evictionDuration) {
-				return
-			}
+			cancel(nil)
 		}
 	})
 	return p
 }
 
-// unloadLineages follows an eviction or a panic.
-func (p *partition) unloadLineages() {
-	if p.hasPanicked.Load() {
-		p.closeLineages(false)
-		return
+func (p *partition) setCancellation(cancel context.CancelCauseFunc) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.cancelLineages = cancel
+}
+
+// interruptLineages makes the partition close its lineages and load again.
+func (p *partition) interruptLineages(cause error) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.cancelLineages != nil {
+		p.cancelLineages(cause)
 	}
-	p.wasEvicted.Store(true)
-	current := p.getCurrent()
-	if p.closeLineages(true); current != nil {
-		p.recordEviction(current.getCheckpoint().Bindings, current.tracker.GetMemoryBytes(), false)
+}
+
+// unloadLineages follows interruptLineages. After a defect, it also deletes the partition's files and waits.
+func (p *partition) unloadLineages(ctx context.Context) {
+	p.closeLineages(false)
+	p.hasPanicked.Store(false)
+	if summary := p.summary.Load(); summary != nil {
+		p.summary.Store(&partitionSummary{objectCount: summary.objectCount})
 	}
-	p.evictionTimer.setCondition(true)
+	if _, hasDefect := p.defectTimer.measureDuration(); hasDefect {
+		p.host.store.RemoveDirectories(func(location generationstore.Location) bool { return location.PartitionID == p.id })
+		lifetime.Sleep(ctx, defectRestartDelay)
+	}
 }
 
 // runLineages loads and serves the partition until ctx ends. The caller closes the lineages.
@@ -113,11 +115,6 @@ func (p *partition) runLineages(ctx context.Context, handedOver []generationstor
 	} else if current = p.loadBestSource(ctx, handedOver, true); current == nil {
 		current = p.recoverLineage(ctx, copyHolders)
 	}
-	if p.wasEvicted.Load() && current.needsReplacement() {
-		// The memory may suffice for only one lineage.
-		current.close(false)
-		current = newLineage(p, p.getDirectory(current.directory.Location.Lineage+1))
-	}
 	p.setLineages(current, nil)
 	if current.loadFallbacks(ctx, handedOver); ctx.Err() != nil {
 		return
@@ -126,7 +123,7 @@ func (p *partition) runLineages(ctx context.Context, handedOver []generationstor
 	current.start()
 	for ctx.Err() == nil {
 		if p.getCurrent().needsReplacement() {
-			p.attemptRebuild(ctx)
+			p.replaceLineage(ctx)
 		} else {
 			p.rebuildSignal.Wait(ctx)
 		}

@@ -76,9 +76,7 @@ func (l *lineage) getMaxPersistedAge() time.Duration {
 }
 
 func (l *lineage) isFlushDue() bool {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return l.getSegmentMemoryBytesLocked() >= flushThresholdBytes
+	return l.getSegmentMemoryBytes() >= flushThresholdBytes || l.exceedsSegmentBudget()
 }
 
 func (l *lineage) isPersistDue(age time.Duration) bool {
@@ -123,7 +121,7 @@ func (l *lineage) flushSegments(ctx context.Context, limiter *throttle.Limiter, 
 		checkpoint := captureCheckpoint()
 		isNewest := checkpoint.Round == l.tracker.GetNewestCheckpoint().Round
 		inputs = l.selectSegmentsLocked(func(entry *textSegment) bool {
-			return entry.file == nil && (isNewest || checkpoint.MayBind(entry.GetIDs()[0]))
+			return entry.file == nil && (isNewest || checkpoint.MayBind(entry.GetDocuments().Minimum()))
 		})
 		for _, entry := range inputs {
 			entry.isFlushing = true
@@ -160,13 +158,16 @@ func (l *lineage) persistGeneration(ctx context.Context, limiter *throttle.Limit
 	manifest := &builderpb.Manifest{Range: topology.EncodeRange(l.keyRange), Builder: l.host.config.NodeID, RebuildCount: l.rebuildCount}
 	manifest.LostRanges = topology.EncodeRangeSet(l.partition.lostRanges)
 	var changeCount uint64
-	var stateBytes int64
 	var encodeBindings func(io.Writer) error
 	var encodedTable []byte
 	var checkpoint coverage.Checkpoint
-	err := l.flushSegments(ctx, limiter, func() coverage.Checkpoint {
+	releaseMemory, err := l.host.reserveScratchMemory(ctx, l.getObjectCount())
+	if err != nil {
+		return err
+	}
+	defer releaseMemory()
+	err = l.flushSegments(ctx, limiter, func() coverage.Checkpoint {
 		checkpoint, changeCount = l.selectCheckpointLocked(isPeriodic)
-		stateBytes = l.getStateBytesLocked(checkpoint.Bindings)
 		manifest.ErasedPurgeTimeMs = l.erasedPurgeTimeMs
 		manifest.Through, manifest.ObjectCount, manifest.IsReplacement = checkpoint.Through, checkpoint.Bindings.GetCount(), !l.isServing
 		// The manifest lists the segments of later rounds too, so the table must know their documents.
@@ -184,17 +185,17 @@ func (l *lineage) persistGeneration(ctx context.Context, limiter *throttle.Limit
 		return err
 	}
 	if encodeBindings != nil {
+		manifest.ContentTable, err = l.directory.WriteFile(ctx, limiter, generationstore.NewFileName("content"), func(output io.Writer) error {
+			_, err := output.Write(encodedTable)
+			return err
+		})
+		if releaseMemory(); err != nil {
+			return err
+		}
 		manifest.Bindings, err = l.directory.WriteFile(ctx, limiter, generationstore.NewFileName("bindings"), func(output io.Writer) error {
 			lease := l.host.config.Processors.NewLease()
 			defer lease.Release()
 			return encodeBindings(lease.WrapWriter(output))
-		})
-		if err != nil {
-			return err
-		}
-		manifest.ContentTable, err = l.directory.WriteFile(ctx, limiter, generationstore.NewFileName("content"), func(output io.Writer) error {
-			_, err := output.Write(encodedTable)
-			return err
 		})
 		if err != nil {
 			return err
@@ -206,7 +207,7 @@ func (l *lineage) persistGeneration(ctx context.Context, limiter *throttle.Limit
 		return err
 	}
 	l.mutex.Lock()
-	l.manifest, l.persistedChangeCount, l.persistedStateBytes, l.persistedNextDocument = manifest, changeCount, stateBytes, checkpoint.GetNextDocument()
+	l.manifest, l.persistedChangeCount, l.persistedNextDocument = manifest, changeCount, checkpoint.GetNextDocument()
 	// A replacement that took over meanwhile must be persisted again as the serving lineage.
 	l.isPersistUrgent = manifest.IsReplacement && l.isServing
 	l.mutex.Unlock()

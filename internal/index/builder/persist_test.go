@@ -33,11 +33,12 @@ func TestPersistedPastCheckpointLoadsWithNewerSegments(t *testing.T) {
 		}
 		defer env.Server.Close()
 		host := &Host{config: Config{Environment: env}, store: generationstore.NewStore(env, "index"), backfillSlots: make(semaphore, 2)}
+		host.openMemoryBudgets()
 		host.metrics = newMetrics(prometheus.NewRegistry(), host)
 		owner := &partition{assignment: assignment{keyRange: keyspace.FullRange}, host: host, logger: env.Logger}
 		l := newLineage(owner, owner.getDirectory(0))
 		defer l.close(false)
-		l.tracker.FinishRound(bindings.NewLoader(1).Finish(), nil)
+		l.tracker.FinishRound(bindings.NewLoader(nil, 1).Finish(), nil)
 		applyCommit := func(keys ...string) {
 			commit := object.Commit{Version: l.getThrough() + 1}
 			for _, key := range keys {

@@ -147,7 +147,7 @@ func (p *partition) openReplacement(ctx context.Context, current *lineage) *line
 }
 
 // loadGeneration fills a lineage that has not started. If manifest covers only a part of the range,
-// or after an eviction, the lineage gets the text but no bindings.
+// the lineage gets the text but no bindings.
 func (l *lineage) loadGeneration(ctx context.Context, manifest *builderpb.Manifest, allowsPartial bool) error {
 	indexed := roaring.New()
 	for _, file := range manifest.Segments {
@@ -160,19 +160,23 @@ func (l *lineage) loadGeneration(ctx context.Context, manifest *builderpb.Manife
 		}
 	}
 	var set *bindings.Set
-	bound := roaring.New()
 	hasEqualLosses := topology.DecodeRangeSet(manifest.LostRanges).Intersect(keyspace.NewRangeSet(l.keyRange)).IsEqual(l.partition.lostRanges)
-	if storedRange := topology.DecodeRange(manifest.Range); storedRange.Covers(l.keyRange) && hasEqualLosses && !l.partition.wasEvicted.Load() {
+	if topology.DecodeRange(manifest.Range).Covers(l.keyRange) && hasEqualLosses {
 		var err error
 		if set, err = l.loadBindings(ctx, manifest); err != nil {
 			return err
 		}
-		isClipped := storedRange != l.keyRange
-		if isClipped {
-			l.changeCount++
-		}
-		if bound = set.CollectDocuments(); isClipped {
+	}
+	releaseMemory, err := l.host.reserveScratchMemory(ctx, manifest.ObjectCount)
+	if err != nil {
+		return err
+	}
+	defer releaseMemory()
+	bound := roaring.New()
+	if set != nil {
+		if bound = set.CollectDocuments(); topology.DecodeRange(manifest.Range) != l.keyRange {
 			// The documents of the other keys are dead, so the first merge reclaims them.
+			l.changeCount++
 			indexed.And(bound)
 		}
 	}
@@ -180,11 +184,10 @@ func (l *lineage) loadGeneration(ctx context.Context, manifest *builderpb.Manife
 	if l.directory.HasFile(manifest.ContentTable) {
 		encoded.Grow(int(manifest.ContentTable.GetSize()))
 	}
-	err := l.directory.ReadFile(ctx, nil, manifest.ContentTable, &encoded)
-	if err != nil {
+	if err := l.directory.ReadFile(ctx, nil, manifest.ContentTable, &encoded); err != nil {
 		return err
 	}
-	tracker, err := coverage.DecodeTracker(encoded.Bytes(), indexed, bound)
+	tracker, err := coverage.DecodeTracker(l.host.pages, encoded.Bytes(), indexed, bound)
 	if err != nil {
 		return err
 	}
@@ -201,7 +204,11 @@ func (l *lineage) openSegment(ctx context.Context, file *builderpb.File) (*segme
 	if err := l.directory.ReadFile(ctx, nil, file, io.Discard); err != nil {
 		return nil, err
 	}
-	return segment.Open(l.host.config.FS, l.directory.GetPath(file.Name))
+	opened, err := segment.Open(l.host.config.FS, l.directory.GetPath(file.Name))
+	if err == nil {
+		opened.EnablePaging(l.host.pages)
+	}
+	return opened, err
 }
 
 func (l *lineage) loadBindings(ctx context.Context, manifest *builderpb.Manifest) (*bindings.Set, error) {
@@ -216,9 +223,7 @@ func (l *lineage) loadBindings(ctx context.Context, manifest *builderpb.Manifest
 		return nil, err
 	}
 	defer file.Close()
-	charge := loadingCharge{partition: l.partition}
-	defer charge.release()
-	set, err := bindings.Decode(file, l.keyRange, func(byteCount int64) error { return cmp.Or(charge.setBytes(ctx, byteCount), ctx.Err()) })
+	set, err := bindings.Decode(l.host.pages, file, l.keyRange, func() error { return l.waitForPageMemory(ctx) })
 	if err != nil {
 		return nil, err
 	}

@@ -18,13 +18,13 @@ import (
 	"github.com/palisade-docs/quire/internal/index/builder/contenttable"
 )
 
-// newIdleLineage returns a lineage without tasks, whose node has minStateLimitBytes.
+// newIdleLineage returns a lineage without tasks, whose node has 8 MiB of memory.
 func newIdleLineage() *lineage {
 	env := environment.Environment{FS: vfs.NewMem(), Logger: slog.Default(), View: topology.NewView(topology.NewMap(&topologypb.ClusterMap{}))}
-	env.MemoryBytes = minStateLimitBytes * stateMemoryDivisor
+	env.MemoryBytes = 8 << 20
 	l := newLineage(&partition{assignment: assignment{keyRange: keyspace.FullRange}, host: &Host{config: Config{Environment: env}}}, nil)
 	l.progress = recoveryProgress{}
-	l.tracker.FinishRound(bindings.NewLoader(1).Finish(), nil)
+	l.tracker.FinishRound(bindings.NewLoader(nil, 1).Finish(), nil)
 	return l
 }
 

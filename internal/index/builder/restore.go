@@ -19,8 +19,8 @@ import (
 const (
 	// maxRestoredBodyBytes bounds the bodies that one restore tokenizes.
 	maxRestoredBodyBytes = 64 << 20
-	// The bindings of one restore take at most the node's state limit divided by restoredStateDivisor.
-	restoredStateDivisor = 4
+	// The pages of one restore take at most the node's memory divided by restoredPageDivisor.
+	restoredPageDivisor = 2
 )
 
 // generationRestorer builds a generation of a past version from the shard stores, for a later page of
@@ -79,7 +79,7 @@ func (r *generationRestorer) retainSegments() {
 }
 
 func (r *generationRestorer) loadBindings(ctx context.Context) error {
-	loader := bindings.NewLoader(r.result.Through)
+	loader := bindings.NewLoader(r.lineage.host.pages, r.result.Through)
 	for remaining := r.result.Range; !remaining.IsEmpty(); {
 		page, err := r.lineage.host.config.Shards.List(ctx, r.result.Through, shard.ListOptions{Range: remaining, MaxBytes: scanPageBytes})
 		if err != nil {
@@ -92,8 +92,11 @@ func (r *generationRestorer) loadBindings(ctx context.Context) error {
 			}
 			loader.Add(binding)
 		}
-		if maxBytes := r.lineage.host.getStateLimitBytes() / restoredStateDivisor; loader.GetMemoryBytes() > maxBytes {
-			return errcode.New(errcode.SnapshotTooOld, "the keys at version %d take over %d bytes of memory", r.result.Through, maxBytes)
+		if err := r.lineage.host.pages.Reclaim(); err != nil {
+			return errcode.New(errcode.IndexUnavailable, "the keys at version %d fit neither in memory nor on disk: %v", r.result.Through, err)
+		}
+		if maxBytes := r.lineage.host.config.GetMemoryBytes() / restoredPageDivisor; loader.GetMemoryBytes() > maxBytes {
+			return errcode.New(errcode.SnapshotTooOld, "the keys at version %d take over %d bytes", r.result.Through, maxBytes)
 		}
 		if remaining.Start = page.NextStart; page.NextStart == "" {
 			break

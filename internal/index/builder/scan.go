@@ -21,7 +21,7 @@ const (
 	// spoolInterval is the time between two reads of the journal during a scan.
 	spoolInterval = 200 * time.Millisecond
 	// A scan moves to a newer snapshot when it has spooled more than maxSpoolBytes
-	// and than a quarter of its bindings, or when its snapshot reaches maxSnapshotAge. This bounds the memory of the
+	// or than its share of a budget, or when its snapshot reaches maxSnapshotAge. This bounds the memory of the
 	// spool and the history that the pin holds in the shard stores, however long the scan takes.
 	maxSpoolBytes  = 32 << 20
 	maxSnapshotAge = time.Minute
@@ -34,7 +34,6 @@ const (
 type snapshotScan struct {
 	lineage *lineage
 	pin     *snapshotPin
-	charge  loadingCharge
 	// loader has the keys below remaining.Start at the pin's version.
 	loader    *bindings.Loader
 	remaining keyspace.Range
@@ -55,32 +54,24 @@ func (l *lineage) scanSnapshot(ctx context.Context) error {
 		return err
 	}
 	scan := snapshotScan{
-		lineage: l, pin: newSnapshotPin(l), loader: bindings.NewLoader(version), remaining: l.keyRange,
-		spoolThrough: version, spooledAt: time.Now(), charge: loadingCharge{partition: l.partition},
+		lineage: l, pin: newSnapshotPin(l), loader: bindings.NewLoader(l.host.pages, version), remaining: l.keyRange,
+		spoolThrough: version, spooledAt: time.Now(),
 	}
-	defer scan.charge.release()
 	defer scan.pin.remove(ctx)
 	if err := scan.pin.moveTo(ctx, version); err != nil {
 		return err
 	}
 	for !scan.remaining.IsEmpty() {
 		if err := scan.readPage(ctx); err != nil {
-			if l.partition.isEvicted.Load() && l == l.partition.getCurrent() {
-				tableBytes, _ := l.measureState()
-				l.partition.recordEviction(scan.loader.Finish(), tableBytes, true)
-			}
 			return err
 		}
 		l.readFailureTimer.setCondition(false)
 	}
 	set := scan.applySpool(scan.spool)
-	scan.charge.release()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.progress.isScanning, l.progress.hasScanned, l.progress.nextDocument = false, true, l.tracker.GetNextDocument()
 	l.finishRoundLocked(set, nil, scan.keyCount+1)
-	l.partition.evictionTimer.setCondition(false)
-	l.partition.eviction.Store(nil)
 	l.backfillSignal.Send()
 	return nil
 }
@@ -99,7 +90,7 @@ func (l *lineage) beginScan() {
 }
 
 func (s *snapshotScan) readPage(ctx context.Context) error {
-	if err := s.charge.setBytes(ctx, s.loader.GetMemoryBytes()+s.spoolBytes); err != nil {
+	if err := s.lineage.waitForPageMemory(ctx); err != nil {
 		return err
 	}
 	intact := keyspace.NewRangeSet(s.remaining).Subtract(s.lineage.partition.lostRanges)
@@ -169,7 +160,7 @@ func (s *snapshotScan) loadEntries(entries []object.Entry) (byteCount int, err e
 func (s *snapshotScan) spoolJournal(ctx context.Context) error {
 	config := &s.lineage.host.config
 	for target := config.Sequencer.GetKnownVersion(); s.spoolThrough < target; {
-		options := shard.ChangeOptions{AwaitedVersion: target, MaxWait: idlePollTimeout, MaxBytes: maxPageBytes}
+		options := shard.ChangeOptions{AwaitedVersion: target, MaxWait: idlePollTimeout, MaxBytes: s.lineage.host.getMaxPageBytes()}
 		page, err := s.lineage.readChanges(ctx, s.spoolThrough, options)
 		if err != nil {
 			return err
@@ -187,7 +178,7 @@ func (s *snapshotScan) spoolJournal(ctx context.Context) error {
 		if err := s.pin.renewIfDue(ctx); err != nil {
 			return err
 		}
-		if s.spoolBytes > max(maxSpoolBytes, s.loader.GetMemoryBytes()/4) || time.Since(s.pin.movedAt) >= maxSnapshotAge {
+		if s.spoolBytes > min(maxSpoolBytes, s.lineage.host.getBufferShareBytes()) || time.Since(s.pin.movedAt) >= maxSnapshotAge {
 			if err := s.advanceSnapshot(ctx); err != nil {
 				return err
 			}

@@ -10,15 +10,8 @@ import (
 	"github.com/palisade-docs/quire/internal/index/builder/builderpb"
 )
 
-// A successor on the node of its predecessor shares the pages of that one's bindings, so that a split needs
-// no memory for a second copy of the keys.
-
-// sharedBindings describes what a lineage got from its predecessor. It is constant once the lineage has loaded.
-type sharedBindings struct {
-	// predecessorID is 0 if the lineage shares nothing.
-	predecessorID uint64
-	treeBytes     int64
-}
+// A successor on the node of its predecessor shares the pages of that one's bindings, so that a split neither
+// decodes nor stores a second copy of the keys.
 
 // retainHandoverBindings keeps set for the successors on this node, if it is the state in the final manifest.
 func (l *lineage) retainHandoverBindings(set *bindings.Set) {
@@ -50,29 +43,8 @@ func (l *lineage) getHandoverBindings() (*bindings.Set, *builderpb.Manifest) {
 func (l *lineage) shareBindings(manifest *builderpb.Manifest) *bindings.Set {
 	for _, predecessor := range l.host.listPartitions() {
 		if set, final := predecessor.getCurrent().getHandoverBindings(); set != nil && proto.Equal(final, manifest) {
-			set = set.Clip(l.keyRange)
-			l.shared = sharedBindings{predecessorID: predecessor.id, treeBytes: set.GetTreeBytes()}
-			return set
+			return set.Clip(l.keyRange)
 		}
 	}
 	return nil
-}
-
-// findSharingPredecessor returns the resident predecessor with which l shares pages, or nil, and the part of
-// getStateBytes that it already counts toward the limit. l may be nil.
-func (l *lineage) findSharingPredecessor() (predecessor *partition, countedBytes int64) {
-	if l == nil {
-		return nil, 0
-	}
-	predecessor = l.host.findPartition(l.shared.predecessorID)
-	source := predecessor.getCurrent()
-	final, _ := source.getHandoverBindings()
-	if final == nil || predecessor.isEvicted.Load() {
-		return nil, 0
-	}
-	replacedBytes := source.getCheckpoint().Bindings.GetReplacedBytes() - final.GetReplacedBytes() + l.getCheckpoint().Bindings.GetReplacedBytes()
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	// The content table is a copy. It is exempt during the handover, which would otherwise fail near the limit.
-	return predecessor, max(0, l.shared.treeBytes-replacedBytes) + l.tracker.GetMemoryBytes()
 }

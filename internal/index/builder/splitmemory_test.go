@@ -51,8 +51,8 @@ func TestSplitWithoutMemoryForTwoCopiesKeepsAnswering(t *testing.T) {
 	}
 }
 
-// Each commit makes the successors copy most of the pages that they share, so the predecessor is evicted.
-func TestSuccessorsAnswerForAnEvictedPredecessor(t *testing.T) {
+// Each commit makes the successors copy most of the pages that they share, so that both copies are paged.
+func TestSplitUnderWritesWithoutMemoryForTwoCopiesKeepsAnswering(t *testing.T) {
 	remainingCount := 50
 	searchDuringSplit(t, 0, func(f *fixture) {
 		if remainingCount--; remainingCount < 0 {

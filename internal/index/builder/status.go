@@ -87,20 +87,22 @@ func (p *partition) getStatus() *quirev1.IndexPartitionStatus {
 		status.State = stateFailed
 		return status
 	}
-	// The state lasts through the attempts to load the keys again.
-	if p.wasEvicted.Load() && (current == nil || current.getCheckpoint().Bindings == nil) {
+	if current != nil {
+		p.runRecovering(func() { status = current.getStatus() })
+		status.Id, status.StandbyVersion, status.TokenizedCount = p.id, p.standbyVersion.Load(), p.tokenizedCount.Load()
+	}
+	if _, isFull := p.overheadTimer.measureDuration(); isFull {
 		status.State = stateOutOfMemory
-		return status
-	}
-	if current == nil {
-		return status
-	}
-	status = current.getStatus()
-	status.Id, status.StandbyVersion, status.TokenizedCount = p.id, p.standbyVersion.Load(), p.tokenizedCount.Load()
-	if p.isRebuildSuspended.Load() {
+	} else if _, isSuspended := p.suspensionTimer.measureDuration(); isSuspended {
 		status.State = stateWaitingForMemory
-		return status
+	} else if current != nil {
+		p.runRecovering(func() { addRebuildStatus(status, current, replacement) })
 	}
+	return status
+}
+
+// addRebuildStatus takes the status of current. replacement may be nil.
+func addRebuildStatus(status *quirev1.IndexPartitionStatus, current, replacement *lineage) {
 	if replacement != nil || current.needsReplacement() {
 		status.State, status.Progress = stateRebuilding, &quirev1.RebuildProgress{TotalCount: status.ObjectCount}
 	}
@@ -112,7 +114,6 @@ func (p *partition) getStatus() *quirev1.IndexPartitionStatus {
 			status.Progress = other.Progress
 		}
 	}
-	return status
 }
 
 func (l *lineage) getStatus() *quirev1.IndexPartitionStatus {
@@ -122,17 +123,21 @@ func (l *lineage) getStatus() *quirev1.IndexPartitionStatus {
 		State: stateFollowing, LastRecovery: l.recovery, PersistedVersion: l.manifest.GetThrough(),
 		Path: l.describeGenerationLocked(generation.KindPath), Text: l.describeGenerationLocked(generation.KindText),
 	}
-	memoryBytes := l.tracker.GetMemoryBytes() + int64(l.queue.byteCount)
+	memoryBytes, pageBytes := int64(l.queue.byteCount), l.tracker.GetMemoryBytes()
 	var keyCount uint64
 	if set := l.tracker.GetNewestCheckpoint().Bindings; set != nil {
 		// Hidden keys, such as the settings of a bucket, are no objects.
 		keyCount, status.ObjectCount = set.GetCount(), set.CountKeysBelow(keyspace.NewPrefixRange("").End)
-		memoryBytes += set.GetMemoryBytes()
+		pageBytes += set.GetMemoryBytes()
 	}
 	for _, entry := range l.segments {
-		memoryBytes += entry.GetMemoryBytes()
+		if entry.file == nil {
+			memoryBytes += entry.GetMemoryBytes()
+		} else {
+			pageBytes += entry.GetMemoryBytes()
+		}
 	}
-	status.MemoryBytes = uint64(memoryBytes)
+	status.MemoryBytes = uint64(memoryBytes + l.host.estimateResidentBytes(pageBytes))
 	for _, file := range generationstore.ListFiles(l.manifest) {
 		status.DiskBytes += file.GetSize()
 	}
@@ -162,7 +167,7 @@ func (l *lineage) describeGenerationLocked(kind generation.Kind) *quirev1.Genera
 
 // FillReport adds the partitions that this node builds to report. It never waits for a builder.
 func (h *Host) FillReport(report *topologypb.NodeReport) {
-	report.IndexLimitBytes, report.IsIndexUnwritable = h.getStateLimitBytes(), h.isUnwritable()
+	report.IndexLimitBytes, report.IsIndexUnwritable = h.getPageLimitBytes(), h.isUnwritable()
 	for _, running := range h.listPartitions() {
 		entry := &topologypb.IndexPartitionReport{Id: running.id}
 		if summary := running.summary.Load(); summary != nil {

@@ -22,8 +22,8 @@ const (
 	maxSweepDelay = 2 * time.Minute
 	// sweepStepSlotCount bounds the time for which a sweep blocks the follower.
 	sweepStepSlotCount = 1 << 16
-	// The superseded pages of the sweep bases of a node may take its state limit divided by sweepMemoryDivisor.
-	sweepMemoryDivisor = 16
+	// The superseded pages of the sweep bases of a node may take a budget divided by sweepMemoryDivisor.
+	sweepMemoryDivisor = 2
 )
 
 // sweepBase is a checkpoint on which a sweep relies, with the time and the lineage's counters at it.
@@ -47,7 +47,7 @@ func (b *sweepBase) getBoundDocuments() *roaring.Bitmap {
 
 // releaseSweepBindings drops the trees of base and of the last sweep once later rounds have replaced too many of their pages.
 func (l *lineage) releaseSweepBindings(base *sweepBase) {
-	newest, maxBytes := l.getCheckpoint().Bindings, l.host.getStateLimitBytes()/sweepMemoryDivisor/int64(max(1, len(l.host.listPartitions())))
+	newest, maxBytes := l.getCheckpoint().Bindings, l.host.getBufferShareBytes()/sweepMemoryDivisor
 	exceedsLimit := func(set *bindings.Set) bool { return set != nil && set.GetUnsharedBytes(newest) > maxBytes }
 	if exceedsLimit(base.Bindings) {
 		base.getBoundDocuments()

@@ -26,6 +26,12 @@ func (s semaphore) acquire(ctx context.Context) error {
 
 func (s semaphore) release() { <-s }
 
+// channelMutex has capacity 1. Unlike a sync.Mutex, it lets simulated time pass while its holder waits for a disk.
+type channelMutex chan struct{}
+
+func (m channelMutex) Lock()   { m <- struct{}{} }
+func (m channelMutex) Unlock() { <-m }
+
 // backoff spaces the attempts of a failing loop. Its zero value is the state after a success.
 type backoff struct {
 	delay time.Duration

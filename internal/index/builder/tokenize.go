@@ -18,8 +18,8 @@ const (
 	maxBatchDocumentCount = 4096
 	maxBatchBytes         = 8 << 20
 	maxBatchDuration      = time.Second
-	// maxQueueBytes bounds the descriptors that wait for a tokenizer, with their inline bodies.
-	maxQueueBytes = 64 << 20
+	// maxQueueBytes bounds the descriptors that wait for a tokenizer, with their inline bodies. With little memory, the bound falls to minQueueBytes.
+	minQueueBytes, maxQueueBytes = 1 << 20, 64 << 20
 	// jobOverheadBytes is what a document costs in a queue and at the throttle besides its bytes.
 	jobOverheadBytes = 128
 

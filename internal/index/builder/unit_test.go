@@ -27,7 +27,7 @@ func TestFindSplitPoint(t *testing.T) {
 		{[]directory{{"bolt/x/", 20}, {"bolt/y/", 80}}, "bolt/y/030"},
 		{[]directory{{"a/", 40}, {"b/", 12}, {"c/", 48}}, "c/"},
 	} {
-		loader := bindings.NewLoader(1)
+		loader := bindings.NewLoader(nil, 1)
 		for _, entry := range testCase.directories {
 			for number := range entry.keyCount {
 				loader.Add(bindings.Binding{Key: fmt.Sprintf("%s%03d", entry.prefix, number), Version: 1})

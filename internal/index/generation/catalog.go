@@ -16,10 +16,9 @@ type Catalog struct {
 	// generation precedes the partial ones of later versions.
 	histories map[historyKey][]*entry
 	// published is closed and replaced by each Publish and by Close.
-	published     chan struct{}
-	onCorruption  func(partitionID uint64, err error)
-	restore       RestoreFunc
-	releaseCaches func() bool
+	published    chan struct{}
+	onCorruption func(partitionID uint64, err error)
+	restore      RestoreFunc
 	// leaseDuration is at least LeaseDuration.
 	leaseDuration time.Duration
 	// restoreSlots has an element for each running call of restore.
@@ -153,19 +152,4 @@ func (c *Catalog) ReportCorruption(partitionID uint64, err error) {
 	if onCorruption != nil {
 		onCorruption(partitionID, err)
 	}
-}
-
-// SetReleaseCachesFunc sets the function that ReleaseCaches calls.
-func (c *Catalog) SetReleaseCachesFunc(releaseCaches func() (hasReleased bool)) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.releaseCaches = releaseCaches
-}
-
-// ReleaseCaches makes the readers drop what they keep of earlier generations, and reports whether there was any.
-func (c *Catalog) ReleaseCaches() (hasReleased bool) {
-	c.mutex.Lock()
-	releaseCaches := c.releaseCaches
-	c.mutex.Unlock()
-	return releaseCaches != nil && releaseCaches()
 }

@@ -25,7 +25,7 @@ func runWithCatalog(t *testing.T, test func(*testing.T, *Catalog)) {
 
 // publishVersion publishes a generation that shares no memory with any other.
 func publishVersion(catalog *Catalog, version uint64, segments ...*segment.Segment) *Generation {
-	loader := bindings.NewLoader(version)
+	loader := bindings.NewLoader(nil, version)
 	for index := range 1000 {
 		loader.Add(bindings.Binding{Key: fmt.Sprintf("%04d", index), Version: 1})
 	}
@@ -71,22 +71,6 @@ func TestMemoryBoundEvictsByPriority(t *testing.T) {
 		checkCoverage(t, catalog, Interval{1, 1}, Interval{4, 6})
 		publishVersion(catalog, 7)
 		checkCoverage(t, catalog, Interval{4, 7})
-	})
-}
-
-func TestEvictionOfSupersededGenerationsSparesLeasesLongest(t *testing.T) {
-	runWithCatalog(t, func(t *testing.T, catalog *Catalog) {
-		catalog.Lease(testSelector, publishVersion(catalog, 1), PriorityLaterPage)
-		for version := range uint64(3) {
-			publishVersion(catalog, version+2)
-		}
-		time.Sleep(recentDuration)
-		catalog.EvictSupersededHalf()
-		checkCoverage(t, catalog, Interval{1, 1}, Interval{4, 4})
-		if first, second := catalog.EvictSupersededHalf(), catalog.EvictSupersededHalf(); !first || second {
-			t.Errorf("further calls returned %t and %t, expected true and false", first, second)
-		}
-		checkCoverage(t, catalog, Interval{4, 4})
 	})
 }
 

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"github.com/palisade-docs/quire/internal/base/heapsize"
 )
 
 const (
@@ -16,8 +18,10 @@ const (
 	recentDuration  = time.Second
 	expiryInterval  = time.Second
 	// Superseded generations may use defaultRetainedByteLimit plus the memory of the current
-	// bindings, so that one lease fits whatever the size of its partition.
+	// bindings, so that one lease fits whatever the size of its partition. Only a part of that can be paged, so
+	// the second term is at most the memory divided by maxCurrentMemoryDivisor.
 	defaultRetainedByteLimit = 256 << 20
+	maxCurrentMemoryDivisor  = 8
 	// On a small node, the memory divided by retainedMemoryDivisor replaces that limit.
 	retainedMemoryDivisor = 16
 	// entryBytes is the fixed cost of a retained generation.
@@ -160,10 +164,10 @@ func (c *Catalog) enforceRetention() (removed []*entry) {
 }
 
 func (c *Catalog) computeAvailableBytes() int64 {
-	availableBytes := c.retainedByteLimit
+	availableBytes, currentBytes := c.retainedByteLimit, int64(0)
 	for _, history := range c.histories {
 		successor := history[len(history)-1].generation
-		availableBytes += successor.Bindings.GetMemoryBytes()
+		currentBytes += successor.Bindings.GetMemoryBytes()
 		for _, earlier := range slices.Backward(history[:len(history)-1]) {
 			if !earlier.isCurrent() {
 				availableBytes -= earlier.getUnsharedBytes(successor)
@@ -174,26 +178,7 @@ func (c *Catalog) computeAvailableBytes() int64 {
 			}
 		}
 	}
-	return availableBytes
-}
-
-// EvictSupersededHalf releases the half of the superseded generations with the lowest priority, and reports whether there were any.
-func (c *Catalog) EvictSupersededHalf() (hasEvicted bool) {
-	c.updateEntries(func() (removed []*entry) {
-		supersededCount := 0
-		for _, history := range c.histories {
-			for _, candidate := range history {
-				if !candidate.isCurrent() {
-					supersededCount++
-				}
-			}
-		}
-		for now := time.Now(); 2*len(removed) < supersededCount; hasEvicted = true {
-			removed = append(removed, c.evictEntry(now))
-		}
-		return removed
-	})
-	return hasEvicted
+	return availableBytes + min(currentBytes, heapsize.GetMemoryLimit()/maxCurrentMemoryDivisor)
 }
 
 // evictEntry removes the oldest of the superseded entries with the lowest priority. There is at least one.

@@ -41,7 +41,7 @@ func BenchmarkTextQuery(b *testing.B) {
 		b.Fatal(err)
 	}
 	slices.SortFunc(all, func(a, b bindings.Binding) int { return strings.Compare(a.Key, b.Key) })
-	loader := bindings.NewLoader(1)
+	loader := bindings.NewLoader(nil, 1)
 	for _, binding := range all {
 		loader.Add(binding)
 	}

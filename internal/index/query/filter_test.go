@@ -130,7 +130,7 @@ func (unavailableSource) GetMetered(context.Context, uint64, []string, func(int)
 
 func TestLargeMetadataHasBoundedMemoryAndIsNeverAssumedToMatch(t *testing.T) {
 	encoded := encodeAttributes(t, object.Descriptor{Metadata: map[string]string{"owner": "ann", "comment": strings.Repeat("x", 8000)}})
-	loader := bindings.NewLoader(1)
+	loader := bindings.NewLoader(nil, 1)
 	for index := range maxUnverifiedCount + 1 {
 		loader.Add(bindings.Binding{Key: fmt.Sprintf("%06d", index), Version: 1, Attributes: encoded})
 	}
@@ -170,7 +170,7 @@ func TestLargeMetadataMatchesAfterAnotherSearchBetweenTheSteps(t *testing.T) {
 		t.Fatal(err)
 	}
 	put := bindings.Binding{Key: "a", Version: 2, Document: 1, Attributes: encodeAttributes(t, descriptor)}
-	set, catalog := bindings.NewLoader(1).Finish().Apply([]bindings.Change{{Binding: put}}, 4), generation.NewCatalog()
+	set, catalog := bindings.NewLoader(nil, 1).Finish().Apply([]bindings.Change{{Binding: put}}, 4), generation.NewCatalog()
 	defer catalog.Close()
 	catalog.Publish(1, generation.KindText, &generation.Generation{Range: keyspace.FullRange, From: 1, Through: 4, Bindings: set, Segments: []*segment.Segment{finished}})
 	s := newServer(nil, catalog)

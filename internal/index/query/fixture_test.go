@@ -75,7 +75,7 @@ func newFixture(t *testing.T, bounds ...string) *fixture {
 	for index := range uint64(len(bounds) - 1) {
 		partition := &testPartition{
 			id: index + 1, keyRange: keyspace.Range{Start: bounds[index], End: bounds[index+1]}, catalog: catalogs[index%nodeCount],
-			set: bindings.NewLoader(keyspace.InitialVersion).Finish(), documents: map[string]uint32{binaryBody: 0},
+			set: bindings.NewLoader(nil, keyspace.InitialVersion).Finish(), documents: map[string]uint32{binaryBody: 0},
 		}
 		f.partitions = append(f.partitions, partition)
 		clusterMap.IndexPartitions = append(clusterMap.IndexPartitions,

@@ -62,7 +62,7 @@ func newPeakPartition(b *testing.B) *peakPartition {
 		p.segments = append(p.segments, finished)
 	}
 	slices.SortFunc(all, func(a, b bindings.Binding) int { return strings.Compare(a.Key, b.Key) })
-	loader := bindings.NewLoader(1)
+	loader := bindings.NewLoader(nil, 1)
 	for _, binding := range all {
 		loader.Add(binding)
 		p.keys = append(p.keys, binding.Key)

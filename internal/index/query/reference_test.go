@@ -17,6 +17,7 @@ import (
 	"github.com/palisade-docs/quire/internal/index/bindings"
 	"github.com/palisade-docs/quire/internal/index/generation"
 	"github.com/palisade-docs/quire/internal/index/glob"
+	"github.com/palisade-docs/quire/internal/index/paging/pagingtest"
 	"github.com/palisade-docs/quire/internal/index/query/querypb"
 	"github.com/palisade-docs/quire/internal/index/segment"
 )
@@ -191,7 +192,7 @@ func TestPartitionAnswersEqualUnindexedEvaluation(t *testing.T) {
 	for seed := range uint64(6) {
 		random, s, overlays := rand.New(rand.NewPCG(seed, 2)), newServer(nil, nil), overlayHistory{}
 		bodies, segments := drawReferenceBodies(t, random)
-		states, sets := []map[string]referenceObject{nil, {}}, []*bindings.Set{bindings.NewLoader(1).Finish()}
+		states, sets := []map[string]referenceObject{nil, {}}, []*bindings.Set{bindings.NewLoader(pagingtest.NewCache(128<<10), 1).Finish()}
 		for round := range roundCount {
 			var changes []bindings.Change
 			for range commitsPerRound {

@@ -64,7 +64,6 @@ func Serve(env environment.Environment, catalog *generation.Catalog, objects Obj
 	s := newServer(env.Metrics, catalog)
 	s.objects, s.scanLane.processors, s.shortLane.processors = objects, env.Processors.NewSibling(), env.Processors.NewSibling()
 	s.tables.tasks, s.tables.processors = lifetime.NewGroup(), env.Processors
-	catalog.SetReleaseCachesFunc(s.tables.dropTables)
 	partitionMethod.Handle(env.Server, s.handleRequest)
 	return s.tables.tasks.Stop
 }

@@ -2,10 +2,7 @@ package query
 
 import (
 	"context"
-	"maps"
-	"math"
 	"runtime"
-	"slices"
 	"sync"
 	"time"
 
@@ -94,22 +91,6 @@ func (s *tableScope) requestTable(view *bindings.View, buildTable func(beginStep
 	s.buildTable = buildTable
 	s.buildRequests.Send()
 	return true
-}
-
-// dropTables frees all tables, each of which may keep a replaced copy of its scope. A scope then needs twice as many scans for its next one.
-func (c *tableCache) dropTables() (hasDropped bool) {
-	c.mutex.Lock()
-	scopes := slices.Collect(maps.Values(c.scopes))
-	c.mutex.Unlock()
-	for _, scope := range scopes {
-		scope.mutex.Lock()
-		if slices.ContainsFunc(scope.overlays[:], func(overlay *bindings.Overlay) bool { return overlay != nil }) {
-			clear(scope.overlays[:])
-			scope.requiredScanCount, hasDropped = min(2*scope.requiredScanCount, math.MaxInt32), true
-		}
-		scope.mutex.Unlock()
-	}
-	return hasDropped
 }
 
 // findScope returns nil if the scope cannot have a table.

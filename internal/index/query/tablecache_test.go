@@ -14,7 +14,7 @@ import (
 func TestFrequentSearchesScanOnlyTheRecentChanges(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const keyCount, changesPerRound = 4000, 20
-		s, set, version, nextKey := newServer(nil, nil), bindings.NewLoader(1).Finish(), uint64(1), 0
+		s, set, version, nextKey := newServer(nil, nil), bindings.NewLoader(nil, 1).Finish(), uint64(1), 0
 		enableTables(t, s)
 		s.tables.scansPerTable = defaultScansPerTable
 		// countScans overwrites changeCount keys before each search.
@@ -44,26 +44,6 @@ func TestFrequentSearchesScanOnlyTheRecentChanges(t *testing.T) {
 		time.Sleep(3 * tableIdleInterval)
 		if countScans(1, 0) != 1 {
 			t.Error("an idle scope kept its table")
-		}
-	})
-}
-
-func TestDroppedTablesAreBuiltAgainLater(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		s, view := newServer(nil, nil), bindings.NewLoader(1).Finish().GetView(1, keyspace.FullRange)
-		enableTables(t, s)
-		countScans := func() (scanCount int) {
-			for ; s.tables.findOverlay(generation.Selector{Range: keyspace.FullRange}, view) == nil; synctest.Wait() {
-				scanCount++
-			}
-			return scanCount
-		}
-		firstCount := countScans()
-		if !s.tables.dropTables() || s.tables.dropTables() {
-			t.Fatal("expected only the first call of dropTables to find a table")
-		}
-		if laterCount := countScans(); laterCount <= firstCount {
-			t.Errorf("the second table needed %d scans, expected over %d", laterCount, firstCount)
 		}
 	})
 }

@@ -50,7 +50,7 @@ func BenchmarkChurn(b *testing.B) {
 				}
 				s, err := writer.Finish()
 				requireNoError(b, err)
-				for _, id := range s.ids {
+				for _, id := range s.GetIDs() {
 					liveIDs[random.IntN(liveCount)] = id
 				}
 				b.StopTimer()

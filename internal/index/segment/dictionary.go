@@ -93,7 +93,7 @@ func (t *TermIterator) Next() bool {
 	documentCount, index := decodeUvarint(entries, index)
 	positionBytes, index := decodeUvarint(entries, index)
 	listBytes, index := decodeUvarint(entries, index)
-	if index > len(entries) || documentCount-1 >= uint64(len(s.ids)) || max(positionBytes, listBytes) > uint64(s.bodyBytes) {
+	if index > len(entries) || documentCount-1 >= uint64(s.GetDocumentCount()) || max(positionBytes, listBytes) > uint64(s.bodyBytes) {
 		return t.failBlock()
 	}
 	t.entries = entries[index:]

@@ -26,7 +26,7 @@
 // Invariants:
 //   - Every byte read from a file is verified first. Damage is reported as ErrCorrupt, by Open or
 //     by the read that reaches it.
-//   - A file-backed segment keeps only its metadata in memory.
+//   - A file-backed segment keeps only its metadata in memory, and can page the part that grows with its documents.
 //   - Writing and merging stream: no position list is held in memory whole.
 //
 // The dictionary is front-coded and not a finite state transducer, which costs more to build than

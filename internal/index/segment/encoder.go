@@ -148,8 +148,8 @@ func (e *encoder) finish(ids, tokenCounts []uint32) (*Segment, error) {
 		}
 		return nil, e.err
 	}
-	s := &Segment{ids: ids, tokenCounts: tokenCounts, blocks: e.blocks, tables: e.forward.tables, firstTerms: e.firstTerms, bodyBytes: e.getOffset()}
-	if e.file == nil {
+	s := &Segment{blocks: e.blocks, tables: e.forward.tables, firstTerms: e.firstTerms, bodyBytes: e.getOffset()}
+	if s.setDocuments(ids, tokenCounts); e.file == nil {
 		s.body = slices.Clone(e.body)
 		s.initialize()
 		return s, nil

@@ -115,16 +115,17 @@ func (s *Segment) decodeMetadata(metadata []byte) error {
 		return fmt.Errorf("tokenizer version %.200q, expected %q", version, TermsVersion)
 	}
 	documentCount := reader.ReadCount()
-	s.ids, s.tokenCounts = make([]uint32, documentCount), make([]uint32, documentCount)
+	ids, tokenCounts := make([]uint32, documentCount), make([]uint32, documentCount)
 	var id uint64
-	for ordinal := range s.ids {
+	for ordinal := range ids {
 		delta := reader.ReadUvarint()
 		if (delta == 0 && ordinal > 0) || delta > math.MaxUint32-id {
 			return codec.ErrMalformed
 		}
 		id += delta
-		s.ids[ordinal], s.tokenCounts[ordinal] = uint32(id), saturateUint32(reader.ReadUvarint())
+		ids[ordinal], tokenCounts[ordinal] = uint32(id), saturateUint32(reader.ReadUvarint())
 	}
+	s.setDocuments(ids, tokenCounts)
 	s.blocks = make([]dictionaryBlock, reader.ReadCount())
 	var end int64
 	for index := range s.blocks {
@@ -146,10 +147,10 @@ func (s *Segment) decodeMetadata(metadata []byte) error {
 
 // encodeTail returns the metadata and the footer.
 func (s *Segment) encodeTail(pageChecksums []uint32) []byte {
-	tail := binary.AppendUvarint(codec.AppendBytes(nil, TermsVersion), uint64(len(s.ids)))
-	var previousID uint32
-	for ordinal, id := range s.ids {
-		tail = binary.AppendUvarint(binary.AppendUvarint(tail, uint64(id-previousID)), uint64(s.tokenCounts[ordinal]))
+	tail := binary.AppendUvarint(codec.AppendBytes(nil, TermsVersion), uint64(s.GetDocumentCount()))
+	previousID, tokenCounts := uint32(0), s.GetTokenCounts()
+	for ordinal, id := range s.GetIDs() {
+		tail = binary.AppendUvarint(binary.AppendUvarint(tail, uint64(id-previousID)), uint64(tokenCounts[ordinal]))
 		previousID = id
 	}
 	tail = binary.AppendUvarint(tail, uint64(len(s.blocks)))

@@ -43,7 +43,7 @@ func readContent(t failer, content []byte) error {
 	terms.Reset(s)
 	postings.Reset(s)
 	for hasTerm := terms.Seek([]byte("s")); hasTerm; hasTerm = terms.Next() {
-		if postings.Start(terms.Info); postings.Seek(uint32(len(s.ids)) * 9 / 10) {
+		if postings.Start(terms.Info); postings.Seek(uint32(s.GetDocumentCount()) * 9 / 10) {
 			postings.StartPositions()
 			postings.SeekPosition(1000)
 		}

@@ -169,7 +169,7 @@ func (t *TermIterator) readTable(table forwardTable, filter *PrefixFilter) (read
 	deltasOffset := table.offset + int64(len(headers))
 	var start, end int64
 	for headers = bytes.Clone(headers); len(headers) > 0; start = end {
-		entry, lastOrdinal := binary.LittleEndian.Uint64(headers), uint64(len(s.ids))
+		entry, lastOrdinal := binary.LittleEndian.Uint64(headers), uint64(s.GetDocumentCount())
 		if end, headers = int64(binary.LittleEndian.Uint32(headers[8:])), headers[tablePageHeaderBytes:]; len(headers) > 0 {
 			lastOrdinal = binary.LittleEndian.Uint64(headers) / blockCount
 		}
@@ -183,7 +183,7 @@ func (t *TermIterator) readTable(table forwardTable, filter *PrefixFilter) (read
 		readBytes += int64(len(deltas))
 		for index, delta := 0, uint64(0); ; entry += delta {
 			ordinal := entry / blockCount
-			if index > len(deltas) || ordinal >= uint64(len(s.ids)) {
+			if index > len(deltas) || ordinal >= uint64(s.GetDocumentCount()) {
 				return readBytes, s.newCorruptionError("malformed forward table at offset %d", table.offset)
 			}
 			if filter.Ordinals[ordinal/64]>>(ordinal%64)&1 != 0 {

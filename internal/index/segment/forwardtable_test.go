@@ -9,6 +9,8 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/palisade-docs/quire/internal/index/paging"
 )
 
 func TestSkippingBlocksOmitsNoTermOfTheFilter(t *testing.T) {
@@ -35,10 +37,10 @@ func TestSkippingBlocksOmitsNoTermOfTheFilter(t *testing.T) {
 		}
 		for sampleIndex := range 60 {
 			prefix := []string{"i", "inv", "inv1", "inv77", "z"}[sampleIndex%5]
-			filter, unvisited := PrefixFilter{Prefix: []byte(prefix), Ordinals: make([]uint64, (len(s.ids)+63)/64)}, map[string]bool{}
-			for _, ordinal := range append(random.Perm(len(s.ids))[:sampleIndex], 0, len(s.ids)-1) {
+			filter, unvisited := PrefixFilter{Prefix: []byte(prefix), Ordinals: make([]uint64, (s.GetDocumentCount()+63)/64)}, map[string]bool{}
+			for _, ordinal := range append(random.Perm(s.GetDocumentCount())[:sampleIndex], 0, s.GetDocumentCount()-1) {
 				filter.Ordinals[ordinal/64] |= 1 << (ordinal % 64)
-				for _, term := range termsByID[s.ids[ordinal]] {
+				for _, term := range termsByID[s.GetIDs()[ordinal]] {
 					if strings.HasPrefix(term, prefix) {
 						unvisited[term] = true
 					}
@@ -62,7 +64,7 @@ func FuzzReadTable(f *testing.F) {
 	encoder := forwardTableEncoder{blockCount: 3, pairs: []uint64{1, 127<<32 | 2}, lastPairEnds: make([]uint32, 128)}
 	f.Add(encoder.appendTable(nil, 0, 3), uint8(1))
 	f.Fuzz(func(t *testing.T, body []byte, pageCount uint8) {
-		terms := TermIterator{segment: &Segment{ids: make([]uint32, 128), body: body, bodyBytes: int64(len(body))}}
+		terms := TermIterator{segment: &Segment{ids: paging.NewArray(nil, make([]uint32, 128)), body: body, bodyBytes: int64(len(body))}}
 		_, err := terms.readTable(forwardTable{blockCount: 3, pageCount: int(pageCount)}, &PrefixFilter{Ordinals: []uint64{1, 1 << 63}})
 		if err != nil && !errors.Is(err, ErrCorrupt) {
 			t.Errorf("error %v, expected none or ErrCorrupt", err)

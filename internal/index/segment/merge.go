@@ -118,15 +118,15 @@ func mergeInputs(ctx context.Context, inputs []mergeInput, output MergeOutput) (
 // newMergeCursor also adds the lengths of the input's documents to tokenCounts.
 func newMergeCursor(inputIndex int, input mergeInput, ids, tokenCounts []uint32) *mergeCursor {
 	s := input.segment
-	cursor := &mergeCursor{inputIndex: inputIndex, newOrdinals: slices.Repeat([]uint32{droppedOrdinal}, len(s.ids))}
+	cursor := &mergeCursor{inputIndex: inputIndex, newOrdinals: slices.Repeat([]uint32{droppedOrdinal}, s.GetDocumentCount())}
 	cursor.terms.Term = make([]byte, 0, prefixBytes)
 	cursor.terms.Reset(s)
 	cursor.postings.Reset(s)
-	newOrdinal := 0
+	newOrdinal, inputIDs, inputTokenCounts := 0, s.GetIDs(), s.GetTokenCounts()
 	s.VisitOrdinals(input.keep, func(ordinal uint32) {
-		newOrdinal = findAscending(ids, newOrdinal, s.ids[ordinal])
+		newOrdinal = findAscending(ids, newOrdinal, inputIDs[ordinal])
 		cursor.newOrdinals[ordinal] = uint32(newOrdinal)
-		tokenCounts[newOrdinal] = saturateUint32(uint64(tokenCounts[newOrdinal]) + uint64(s.tokenCounts[ordinal]))
+		tokenCounts[newOrdinal] = saturateUint32(uint64(tokenCounts[newOrdinal]) + uint64(inputTokenCounts[ordinal]))
 	})
 	return cursor
 }

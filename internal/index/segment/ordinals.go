@@ -29,8 +29,9 @@ func groupIDs(ids []uint32) (groups []idGroup) {
 
 // SelectOrdinals sets the bit in ordinals of each document of the segment that is in documents, and returns their number.
 func (s *Segment) SelectOrdinals(documents *documentset.Set, ordinals []uint64) (count int) {
-	if documents.GetGroupCount()*groupSearchCost >= len(s.idGroups) {
-		for _, group := range s.idGroups {
+	groups := s.idGroups.Load()
+	if documents.GetGroupCount()*groupSearchCost >= len(groups) {
+		for _, group := range groups {
 			if selected := documents.GetGroup(group.number) & group.members; selected != 0 {
 				count += group.selectOrdinals(selected, ordinals)
 			}
@@ -38,9 +39,9 @@ func (s *Segment) SelectOrdinals(documents *documentset.Set, ordinals []uint64) 
 		return count
 	}
 	for number, members := range documents.IterateGroups() {
-		index, isFound := slices.BinarySearchFunc(s.idGroups, number, func(group idGroup, number uint32) int { return cmp.Compare(group.number, number) })
+		index, isFound := slices.BinarySearchFunc(groups, number, func(group idGroup, number uint32) int { return cmp.Compare(group.number, number) })
 		if isFound {
-			count += s.idGroups[index].selectOrdinals(members&s.idGroups[index].members, ordinals)
+			count += groups[index].selectOrdinals(members&groups[index].members, ordinals)
 		}
 	}
 	return count

@@ -33,7 +33,7 @@ func PlanMerge(segments []*Segment, keep *roaring.Bitmap) []*Segment {
 	maxGarbageBytes := int64(minReclaimBytes - 1)
 	for _, s := range segments {
 		// Intersects would allocate the intersection of a run container.
-		if len(s.ids) == 0 || (keep != nil && s.documents.AndCardinality(keep) == 0) {
+		if s.GetDocumentCount() == 0 || (keep != nil && s.documents.AndCardinality(keep) == 0) {
 			dead = append(dead, s)
 			continue
 		}
@@ -47,12 +47,12 @@ func PlanMerge(segments []*Segment, keep *roaring.Bitmap) []*Segment {
 		}
 	}
 	// A single empty segment is what merging dead segments produces.
-	if len(dead) > 1 || (len(dead) == 1 && len(dead[0].ids) > 0) {
+	if len(dead) > 1 || (len(dead) == 1 && dead[0].GetDocumentCount() > 0) {
 		return dead
 	}
 	for _, tier := range tiers {
 		if len(tier) >= tierFactor {
-			slices.SortFunc(tier, func(a, b *Segment) int { return cmp.Compare(a.ids[0], b.ids[0]) })
+			slices.SortFunc(tier, func(a, b *Segment) int { return cmp.Compare(a.documents.Minimum(), b.documents.Minimum()) })
 			return append(tier[:min(len(tier), maxMergeInputs)], dead...)
 		}
 	}
@@ -67,13 +67,13 @@ func estimateLiveBytes(s *Segment, keep *roaring.Bitmap) int64 {
 	}
 	liveCount := s.documents.AndCardinality(keep)
 	var largeTokens, liveTokens uint64
-	for _, ordinal := range s.largeOrdinals {
-		largeTokens += uint64(s.tokenCounts[ordinal])
-		if keep.Contains(s.ids[ordinal]) {
-			liveTokens += uint64(s.tokenCounts[ordinal])
+	for _, large := range s.largeDocuments {
+		largeTokens += uint64(large.tokenCount)
+		if keep.Contains(large.id) {
+			liveTokens += uint64(large.tokenCount)
 			liveCount--
 		}
 	}
-	meanTokens := float64(s.tokenCount-largeTokens) / float64(len(s.ids)-len(s.largeOrdinals))
+	meanTokens := float64(s.tokenCount-largeTokens) / float64(s.GetDocumentCount()-len(s.largeDocuments))
 	return int64(float64(s.bodyBytes) * (float64(liveTokens) + meanTokens*float64(liveCount)) / float64(s.tokenCount))
 }

@@ -10,10 +10,11 @@ import (
 
 // newSizedSegment returns a segment that has only what PlanMerge reads, with one byte per token.
 func newSizedSegment(ids []uint32, getTokenCount func(id uint32) uint32) *Segment {
-	s := &Segment{ids: ids}
+	s, tokenCounts := &Segment{}, []uint32(nil)
 	for _, id := range ids {
-		s.tokenCounts = append(s.tokenCounts, getTokenCount(id))
+		tokenCounts = append(tokenCounts, getTokenCount(id))
 	}
+	s.setDocuments(ids, tokenCounts)
 	s.initialize()
 	s.bodyBytes = int64(s.tokenCount)
 	return s

@@ -171,7 +171,7 @@ func (p *PostingIterator) decodeBlock() bool {
 		positionOffset += byteCount
 		p.ordinals[index], p.frequencies[index], p.positionOffsets[index+1] = uint32(nextOrdinal-1), uint32(frequency), int64(positionOffset)
 	}
-	if dataIndex > len(data) || overflow>>48 != 0 || nextOrdinal > uint64(len(p.segment.ids)) || positionOffset > uint64(p.info.positionBytes) {
+	if dataIndex > len(data) || overflow>>48 != 0 || nextOrdinal > uint64(p.segment.GetDocumentCount()) || positionOffset > uint64(p.info.positionBytes) {
 		return p.failMalformed()
 	}
 	p.index, p.count, p.lastOrdinal = 0, count, int64(nextOrdinal)-1

@@ -6,6 +6,8 @@ import (
 
 	"github.com/RoaringBitmap/roaring/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/palisade-docs/quire/internal/index/paging"
 )
 
 // largeDocumentFactor is the multiple of the mean token count above which a document is large.
@@ -14,13 +16,12 @@ const largeDocumentFactor = 8
 // Segment is an immutable inverted index. It is safe for concurrent use.
 type Segment struct {
 	// ids is ascending. ids and tokenCounts are indexed by ordinal.
-	ids         []uint32
-	tokenCounts []uint32
-	documents   *roaring.Bitmap
-	idGroups    []idGroup
-	tokenCount  uint64
-	// largeOrdinals lists the documents that PlanMerge weighs individually.
-	largeOrdinals []uint32
+	ids, tokenCounts paging.Array[uint32]
+	idGroups         paging.Array[idGroup]
+	documents        *roaring.Bitmap
+	tokenCount       uint64
+	// largeDocuments are those that PlanMerge weighs individually.
+	largeDocuments []largeDocument
 
 	blocks     []dictionaryBlock
 	firstTerms []byte
@@ -45,6 +46,8 @@ type Segment struct {
 	onRelease      atomic.Pointer[func()]
 }
 
+type largeDocument struct{ id, tokenCount uint32 }
+
 // dictionaryBlock locates a block. Its terms' postings start at the end of the preceding block.
 type dictionaryBlock struct {
 	end          int64
@@ -54,18 +57,30 @@ type dictionaryBlock struct {
 	summaryBytes uint32
 }
 
+// setDocuments takes ownership of its arguments.
+func (s *Segment) setDocuments(ids, tokenCounts []uint32) {
+	s.ids, s.tokenCounts = paging.NewArray(nil, ids), paging.NewArray(nil, tokenCounts)
+}
+
+// EnablePaging lets cache evict the tables that have an element for each document. No other goroutine may use the segment yet.
+func (s *Segment) EnablePaging(cache *paging.Cache) {
+	s.ids, s.tokenCounts = paging.NewArray(cache, s.ids.Load()), paging.NewArray(cache, s.tokenCounts.Load())
+	s.idGroups = paging.NewArray(cache, s.idGroups.Load())
+}
+
 // initialize derives the remaining fields from ids and tokenCounts and takes the first reference.
 func (s *Segment) initialize() {
-	s.documents = roaring.BitmapOf(s.ids...)
+	ids, tokenCounts := s.GetIDs(), s.GetTokenCounts()
+	s.documents = roaring.BitmapOf(ids...)
 	s.documents.RunOptimize()
-	s.idGroups = groupIDs(s.ids)
-	for _, count := range s.tokenCounts {
+	s.idGroups = paging.NewArray(nil, groupIDs(ids))
+	for _, count := range tokenCounts {
 		s.tokenCount += uint64(count)
 	}
-	threshold := largeDocumentFactor * s.tokenCount / uint64(max(1, len(s.ids)))
-	for ordinal, count := range s.tokenCounts {
+	threshold := largeDocumentFactor * s.tokenCount / uint64(max(1, len(ids)))
+	for ordinal, count := range tokenCounts {
 		if uint64(count) > threshold {
-			s.largeOrdinals = append(s.largeOrdinals, uint32(ordinal))
+			s.largeDocuments = append(s.largeDocuments, largeDocument{ids[ordinal], count})
 		}
 	}
 	s.referenceCount.Store(1)
@@ -75,11 +90,14 @@ func (s *Segment) initialize() {
 // not modify the result.
 func (s *Segment) GetDocuments() *roaring.Bitmap { return s.documents }
 
+// GetDocumentCount returns the length of GetIDs, without loading them.
+func (s *Segment) GetDocumentCount() int { return s.ids.GetCount() }
+
 // GetIDs returns the document ids by ordinal. The caller must not modify the result.
-func (s *Segment) GetIDs() []uint32 { return s.ids }
+func (s *Segment) GetIDs() []uint32 { return s.ids.Load() }
 
 // GetTokenCounts returns the document lengths by ordinal. The caller must not modify the result.
-func (s *Segment) GetTokenCounts() []uint32 { return s.tokenCounts }
+func (s *Segment) GetTokenCounts() []uint32 { return s.tokenCounts.Load() }
 
 // GetTotalTokenCount returns the sum of GetTokenCounts.
 func (s *Segment) GetTotalTokenCount() uint64 { return s.tokenCount }
@@ -92,9 +110,9 @@ func (s *Segment) GetByteCount() int64 {
 	return s.GetMemoryBytes()
 }
 
-// GetMemoryBytes estimates the heap memory that the segment retains.
+// GetMemoryBytes estimates the memory that the segment retains, evicted pages included.
 func (s *Segment) GetMemoryBytes() int64 {
-	return int64(len(s.body) + len(s.firstTerms) + 24*len(s.blocks) + 9*len(s.ids) + 16*len(s.idGroups) + 4*len(s.pageChecksums))
+	return int64(len(s.body) + len(s.firstTerms) + 24*len(s.blocks) + 9*s.ids.GetCount() + 16*s.idGroups.GetCount() + 4*len(s.pageChecksums))
 }
 
 // IsInMemory reports whether the segment has no file. It is false for the result of a Writer that
@@ -130,12 +148,12 @@ func (s *Segment) Release() {
 // VisitOrdinals calls visit with the ordinal of each id in subset, in ascending order. subset must
 // be a subset of GetDocuments.
 func (s *Segment) VisitOrdinals(subset *roaring.Bitmap, visit func(ordinal uint32)) {
-	ordinal := 0
+	ids, ordinal := s.GetIDs(), 0
 	subset.Iterate(func(id uint32) bool {
 		// Ids are distinct, so the id is at most this far ahead, and exactly there if they are dense.
-		high := ordinal + int(min(id-s.ids[ordinal], uint32(len(s.ids)-1-ordinal)))
-		if s.ids[high] != id {
-			ordinal = findAscending(s.ids[:high], ordinal, id)
+		high := ordinal + int(min(id-ids[ordinal], uint32(len(ids)-1-ordinal)))
+		if ids[high] != id {
+			ordinal = findAscending(ids[:high], ordinal, id)
 		} else {
 			ordinal = high
 		}

@@ -50,7 +50,7 @@ func readIndex(s *Segment) (positionIndex, error) {
 		for postings.Start(terms.Info); postings.Next(); {
 			postings.StartPositions()
 			for position := postings.SeekPosition(1); position != 0; position = postings.SeekPosition(position + 1) {
-				index.addPosition(string(terms.Term), s.ids[postings.GetOrdinal()], position)
+				index.addPosition(string(terms.Term), s.GetIDs()[postings.GetOrdinal()], position)
 			}
 		}
 	}

@@ -49,7 +49,7 @@ func (s *Segment) GetSkippedDocuments() (map[string]*roaring.Bitmap, error) {
 		skipped[reason] = roaring.New()
 		postings.Start(terms.Info)
 		for target := uint32(0); postings.Seek(target); target = postings.GetOrdinal() + 1 {
-			skipped[reason].Add(s.ids[postings.GetOrdinal()])
+			skipped[reason].Add(s.GetIDs()[postings.GetOrdinal()])
 		}
 		if err := postings.Err(); err != nil {
 			return nil, err

@@ -84,7 +84,7 @@ func (t *TermIterator) SkipDisjointGroup(filter []uint64) (isSkipped bool, readB
 			length, index = decodeUvarint(summary, index)
 		}
 		start := end + code>>1
-		if end = start + length; index > len(summary) || length-1 >= 64-start%64 || end > uint64(len(s.ids)) {
+		if end = start + length; index > len(summary) || length-1 >= 64-start%64 || end > uint64(s.GetDocumentCount()) {
 			return t.failBlock(), readBytes
 		}
 		if filter[start/64]>>(start%64)&(1<<length-1) != 0 {

@@ -7,6 +7,8 @@ import (
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/palisade-docs/quire/internal/index/paging"
 )
 
 func TestSkippingGroupsOmitsNoTermOfTheFilter(t *testing.T) {
@@ -42,8 +44,8 @@ func TestSkippingGroupsOmitsNoTermOfTheFilter(t *testing.T) {
 	for _, s := range append(segments, merged) {
 		for sampleIndex := range 200 {
 			// The first and the last ordinal are among the samples.
-			ordinal := sampleIndex * (len(s.ids) - 1) / 199
-			filter, unvisited, visitedCount := make([]uint64, (len(s.ids)+63)/64), slices.Sorted(slices.Values(termsByID[s.ids[ordinal]])), 0
+			ordinal := sampleIndex * (s.GetDocumentCount() - 1) / 199
+			filter, unvisited, visitedCount := make([]uint64, (s.GetDocumentCount()+63)/64), slices.Sorted(slices.Values(termsByID[s.GetIDs()[ordinal]])), 0
 			filter[ordinal/64] = 1 << (ordinal % 64)
 			// Four groups have a frequent term, and the last one is incomplete.
 			maxVisitedCount := (len(unvisited) + 5) * blocksPerGroup * termsPerBlock
@@ -67,7 +69,7 @@ func FuzzSkipDisjointGroup(f *testing.F) {
 	f.Add([]byte{1, 64, 2})
 	f.Add([]byte{0xff, 0x7f, 0})
 	f.Fuzz(func(t *testing.T, summary []byte) {
-		s := &Segment{ids: make([]uint32, 128), body: summary, bodyBytes: int64(len(summary)), blocks: make([]dictionaryBlock, blocksPerGroup)}
+		s := &Segment{ids: paging.NewArray(nil, make([]uint32, 128)), body: summary, bodyBytes: int64(len(summary)), blocks: make([]dictionaryBlock, blocksPerGroup)}
 		s.blocks[blocksPerGroup-1] = dictionaryBlock{end: s.bodyBytes, summaryBytes: uint32(len(summary))}
 		terms := TermIterator{segment: s, nextBlock: 1}
 		if isSkipped, _ := terms.SkipDisjointGroup([]uint64{1<<64 - 1, 1<<64 - 1}); isSkipped {

@@ -137,7 +137,7 @@ func (e *evaluator) startSegment(s *segment.Segment) {
 
 // newSet returns an empty set that is valid until the next segment.
 func (e *evaluator) newSet() ordinalSet {
-	wordCount := (len(e.segment.GetIDs()) + 63) / 64
+	wordCount := (e.segment.GetDocumentCount() + 63) / 64
 	if cap(e.setBuffer)-len(e.setBuffer) < wordCount {
 		e.setBuffer = make([]uint64, 0, max(2*cap(e.setBuffer), 4*wordCount))
 	}

@@ -47,7 +47,7 @@ const maxUncheckedFileBytes = 64 << 10
 
 func (f disposableFile) Write(data []byte) (int, error) {
 	if byteCount := int64(len(data)); f.requestedBytes.Add(byteCount) > maxUncheckedFileBytes {
-		if err := f.guard.checkDisposableSpace(byteCount); err != nil {
+		if err := f.guard.CheckDisposableSpace(byteCount); err != nil {
 			return 0, err
 		}
 	}
@@ -57,9 +57,12 @@ func (f disposableFile) Write(data []byte) (int, error) {
 // An append within disposableRetryWindow after a refused one counts as its retry.
 const disposableRetryWindow = time.Minute
 
-// checkDisposableSpace returns ENOSPC if byteCount bytes would take the last half of the reserve. A retry must also
-// leave an unused reserve free, with a margin, since each attempt would otherwise make the node refuse puts.
-func (g *Guard) checkDisposableSpace(byteCount int64) error {
+// CheckDisposableSpace returns ENOSPC if byteCount bytes would take the last half of the reserve. A retry must also
+// leave an unused reserve free, with a margin, since each attempt would otherwise make the node refuse puts. A nil Guard is allowed.
+func (g *Guard) CheckDisposableSpace(byteCount int64) error {
+	if g == nil {
+		return nil
+	}
 	refusalTime := g.disposableRefusalTime.Load()
 	isRetry := refusalTime != nil && time.Since(*refusalTime) < disposableRetryWindow
 	if isRetry {

@@ -6,15 +6,18 @@ import (
 	"fmt"
 	"math/bits"
 	"math/rand/v2"
+	"slices"
 	"unsafe"
 
 	"github.com/palisade-docs/quire/internal/base/codec"
 	"github.com/palisade-docs/quire/internal/base/object"
 	"github.com/palisade-docs/quire/internal/index/extraction"
+	"github.com/palisade-docs/quire/internal/index/paging"
 )
 
 const (
-	minSlotCount = 64
+	minSlotCount  = 64
+	pageSlotCount = 256
 	// formatVersion also covers the derivation of a ContentID, and which bodies have one.
 	formatVersion     = 6
 	encodedEntryBytes = len(ContentID{}) + 4
@@ -88,20 +91,22 @@ type Entry struct {
 
 // Table is a hash table of entries, keyed by Content.
 type Table struct {
+	cache *paging.Cache
 	// hasLostEntries is set once the table has had an id with lostFlag. Until then, their lookups probe no slot.
 	hasLostEntries bool
-	// slots has a power-of-two length and is at most three quarters full.
-	slots []Entry
-	count int
-	// multiplier is odd and random, so that a client cannot choose bodies whose slots collide.
+	// pages have slotCount slots, which is a power of two, and are at most three quarters full. A page is empty until its first entry.
+	pages            []paging.Array[Entry]
+	slotCount, count int
+	// multiplier is odd and random, so that a client cannot choose bodies whose slots collide. The slots
+	// are about in the order of the hashes, so a resize reads and writes the pages sequentially.
 	multiplier uint64
 	// prefetchSum keeps the compiler from removing the loads of PrefetchEntries.
 	prefetchSum uint32
 }
 
-// New returns an empty Table.
-func New() *Table {
-	table := &Table{}
+// New returns an empty Table. cache may be nil.
+func New(cache *paging.Cache) *Table {
+	table := &Table{cache: cache, multiplier: rand.Uint64() | 1}
 	table.resize(0)
 	return table
 }
@@ -109,77 +114,109 @@ func New() *Table {
 // GetCount returns the number of entries.
 func (t *Table) GetCount() int { return t.count }
 
-// GetMemoryBytes returns the size of the slots.
-func (t *Table) GetMemoryBytes() int64 { return int64(len(t.slots)) * int64(unsafe.Sizeof(Entry{})) }
+// GetMemoryBytes returns the size of the slots, evicted ones included.
+func (t *Table) GetMemoryBytes() int64 { return int64(t.slotCount) * int64(unsafe.Sizeof(Entry{})) }
 
 func (t *Table) getHomeIndex(content ContentID) int {
-	index, _ := bits.Mul64(binary.LittleEndian.Uint64(content[:])*t.multiplier, uint64(len(t.slots)))
+	index, _ := bits.Mul64(binary.LittleEndian.Uint64(content[:])*t.multiplier, uint64(t.slotCount))
 	return int(index)
 }
 
+func (t *Table) getSlot(index int) Entry {
+	if slots := t.pages[index/pageSlotCount].Load(); slots != nil {
+		return slots[index%pageSlotCount]
+	}
+	return Entry{}
+}
+
+func (t *Table) setSlot(index int, entry Entry) {
+	page := &t.pages[index/pageSlotCount]
+	if page.GetCount() == 0 {
+		*page = paging.NewArray(t.cache, make([]Entry, min(pageSlotCount, t.slotCount)))
+	}
+	page.SetElement(index%pageSlotCount, entry)
+}
+
 // findSlot returns the slot of content, or the empty slot in which it belongs.
-func (t *Table) findSlot(content ContentID) *Entry {
-	for index := t.getHomeIndex(content); ; index = (index + 1) & (len(t.slots) - 1) {
-		if slot := &t.slots[index]; slot.Document == 0 || slot.Content == content {
-			return slot
+func (t *Table) findSlot(content ContentID) (index int, entry Entry) {
+	for index = t.getHomeIndex(content); ; index = (index + 1) & (t.slotCount - 1) {
+		if entry = t.getSlot(index); entry.Document == 0 || entry.Content == content {
+			return index, entry
 		}
 	}
 }
 
-// PrefetchEntries loads the home slots of contents. The loads are independent, so their cache
+// iterateEntries yields the entries in the order of their slots.
+func (t *Table) iterateEntries(yield func(Entry) bool) {
+	for _, page := range t.pages {
+		for _, entry := range page.Load() {
+			if entry.Document != 0 && !yield(entry) {
+				return
+			}
+		}
+	}
+}
+
+// PrefetchEntries loads those home slots of contents that are in memory. The loads are independent, so their cache
 // misses overlap, which those of successive lookups do not.
 func (t *Table) PrefetchEntries(contents []ContentID) {
 	for _, content := range contents {
-		t.prefetchSum += t.slots[t.getHomeIndex(content)].Document
-	}
-}
-
-// FindEntry returns the entry of content, or nil. The pointer is valid until the table changes.
-func (t *Table) FindEntry(content ContentID) *Entry {
-	if !t.hasLostEntries && content.hasLostFlag() {
-		return nil
-	}
-	if slot := t.findSlot(content); slot.Document != 0 {
-		return slot
-	}
-	return nil
-}
-
-// InsertEntry adds entry, whose Content is absent and whose Document is not 0.
-func (t *Table) InsertEntry(entry Entry) {
-	t.hasLostEntries = t.hasLostEntries || entry.Content.hasLostFlag()
-	if t.count++; 4*t.count > 3*len(t.slots) {
-		t.resize(t.count)
-	}
-	*t.findSlot(entry.Content) = entry
-}
-
-// resize moves the entries into the smallest array that has room for entryCount of them.
-func (t *Table) resize(entryCount int) {
-	previous := t.slots
-	t.slots = make([]Entry, max(minSlotCount, 1<<bits.Len(uint(entryCount*4/3))))
-	t.multiplier = rand.Uint64() | 1
-	for _, entry := range previous {
-		if entry.Document != 0 {
-			*t.findSlot(entry.Content) = entry
+		index := t.getHomeIndex(content)
+		if slots := t.pages[index/pageSlotCount].Peek(); len(slots) > 0 {
+			t.prefetchSum += slots[index%pageSlotCount].Document
 		}
 	}
+}
+
+// FindEntry returns the entry of content, or one whose Document is 0.
+func (t *Table) FindEntry(content ContentID) (entry Entry) {
+	if t.hasLostEntries || !content.hasLostFlag() {
+		_, entry = t.findSlot(content)
+	}
+	return entry
+}
+
+// PutEntry adds entry, whose Document is not 0, or replaces the one with its Content.
+func (t *Table) PutEntry(entry Entry) {
+	t.hasLostEntries = t.hasLostEntries || entry.Content.hasLostFlag()
+	index, previous := t.findSlot(entry.Content)
+	if previous.Document == 0 {
+		if t.count++; 4*t.count > 3*t.slotCount {
+			t.resize(t.count)
+			index, _ = t.findSlot(entry.Content)
+		}
+	}
+	if entry != previous {
+		t.setSlot(index, entry)
+	}
+}
+
+// resize moves the entries into the smallest array that has room for entryCount of them. After a panic, t is unchanged.
+func (t *Table) resize(entryCount int) {
+	resized := *t
+	resized.slotCount = max(minSlotCount, 1<<bits.Len(uint(entryCount*4/3)))
+	resized.pages = make([]paging.Array[Entry], max(1, resized.slotCount/pageSlotCount))
+	for entry := range t.iterateEntries {
+		index, _ := resized.findSlot(entry.Content)
+		resized.setSlot(index, entry)
+	}
+	*t = resized
 }
 
 // RemoveEntries removes the selected entries of at most slotCount slots from startIndex. It returns
 // the index at which to continue, or 0 at the end. If the table grows between two calls, they may
 // skip entries or see some twice.
 func (t *Table) RemoveEntries(startIndex, slotCount int, shouldRemove func(Entry) bool) (nextIndex int) {
-	endIndex := startIndex + min(slotCount, len(t.slots)-startIndex)
+	endIndex := startIndex + min(slotCount, t.slotCount-startIndex)
 	for index := startIndex; index < endIndex; index++ {
-		for t.slots[index].Document != 0 && shouldRemove(t.slots[index]) {
+		for entry := t.getSlot(index); entry.Document != 0 && shouldRemove(entry); entry = t.getSlot(index) {
 			t.clearSlot(index)
 		}
 	}
-	if endIndex < len(t.slots) {
+	if endIndex < t.slotCount {
 		return endIndex
 	}
-	if len(t.slots) > max(minSlotCount, 16*t.count) {
+	if t.slotCount > max(minSlotCount, 16*t.count) {
 		t.resize(2 * t.count)
 	}
 	return 0
@@ -187,42 +224,44 @@ func (t *Table) RemoveEntries(startIndex, slotCount int, shouldRemove func(Entry
 
 // clearSlot removes an entry and shifts the rest of its probe sequence back.
 func (t *Table) clearSlot(emptyIndex int) {
-	mask := len(t.slots) - 1
-	for index := (emptyIndex + 1) & mask; t.slots[index].Document != 0; index = (index + 1) & mask {
-		if (index-t.getHomeIndex(t.slots[index].Content))&mask >= (index-emptyIndex)&mask {
-			t.slots[emptyIndex], emptyIndex = t.slots[index], index
+	mask := t.slotCount - 1
+	for index := (emptyIndex + 1) & mask; ; index = (index + 1) & mask {
+		entry := t.getSlot(index)
+		if entry.Document == 0 {
+			break
+		}
+		if (index-t.getHomeIndex(entry.Content))&mask >= (index-emptyIndex)&mask {
+			t.setSlot(emptyIndex, entry)
+			emptyIndex = index
 		}
 	}
-	t.slots[emptyIndex] = Entry{}
+	t.setSlot(emptyIndex, Entry{})
 	t.count--
 }
 
 // AppendEncoding appends the encoding of the table to buffer.
 func (t *Table) AppendEncoding(buffer []byte) []byte {
-	buffer = append(buffer, make([]byte, 1+t.count*encodedEntryBytes)...)[:len(buffer)]
-	buffer = append(buffer, formatVersion)
-	for index := range t.slots {
-		if entry := &t.slots[index]; entry.Document != 0 {
-			buffer = binary.LittleEndian.AppendUint32(append(buffer, entry.Content[:]...), entry.Document)
-		}
+	buffer = append(slices.Grow(buffer, 1+t.count*encodedEntryBytes), formatVersion)
+	for entry := range t.iterateEntries {
+		buffer = binary.LittleEndian.AppendUint32(append(buffer, entry.Content[:]...), entry.Document)
 	}
 	return buffer
 }
 
 // Decode returns the entries of an encoded table whose document isKept accepts. It allocates slots for at most maxKeptCount of them in advance.
-func Decode(encoded []byte, maxKeptCount int, isKept func(document uint32) bool) (*Table, error) {
+func Decode(cache *paging.Cache, encoded []byte, maxKeptCount int, isKept func(document uint32) bool) (*Table, error) {
 	if len(encoded)%encodedEntryBytes != 1 || encoded[0] != formatVersion {
 		return nil, fmt.Errorf("content table of %d bytes is not in format version %d: %w", len(encoded), formatVersion, codec.ErrMalformed)
 	}
-	table := &Table{}
+	table := New(cache)
 	table.resize(min(len(encoded)/encodedEntryBytes, maxKeptCount))
 	for encoded = encoded[1:]; len(encoded) > 0; encoded = encoded[encodedEntryBytes:] {
 		entry := Entry{Content: ContentID(encoded), Document: binary.LittleEndian.Uint32(encoded[len(ContentID{}):])}
-		if entry.Document == 0 || table.FindEntry(entry.Content) != nil {
+		if entry.Document == 0 || table.FindEntry(entry.Content).Document != 0 {
 			return nil, fmt.Errorf("content %x has document 0 or occurs twice: %w", entry.Content, codec.ErrMalformed)
 		}
 		if isKept(entry.Document) {
-			table.InsertEntry(entry)
+			table.PutEntry(entry)
 		}
 	}
 	return table, nil

@@ -8,6 +8,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/palisade-docs/quire/internal/base/object"
+	"github.com/palisade-docs/quire/internal/index/paging/pagingtest"
 )
 
 func newContentID(number uint32) ContentID {
@@ -19,14 +20,15 @@ func keepAll(uint32) bool { return true }
 func TestTableMatchesMap(t *testing.T) {
 	const maxDocument = 3000
 	rapid.Check(t, func(t *rapid.T) {
-		table, model := New(), map[uint32]bool{}
+		cache := pagingtest.NewCache(rapid.SampledFrom([]int64{48 << 10, 1 << 30}).Draw(t, "limitBytes"))
+		table, model := New(cache), map[uint32]bool{}
 		t.Repeat(map[string]func(*rapid.T){
 			"insert": func(t *rapid.T) {
 				start := rapid.Uint32Range(1, maxDocument).Draw(t, "start")
 				for document, end := start, rapid.Uint32Range(start, maxDocument).Draw(t, "end"); document <= end; document++ {
 					if !model[document] {
 						model[document] = true
-						table.InsertEntry(Entry{Content: newContentID(document), Document: document})
+						table.PutEntry(Entry{Content: newContentID(document), Document: document})
 					}
 				}
 			},
@@ -43,13 +45,13 @@ func TestTableMatchesMap(t *testing.T) {
 			},
 			"reload": func(t *rapid.T) {
 				var err error
-				if table, err = Decode(table.AppendEncoding(nil), maxDocument, keepAll); err != nil {
+				if table, err = Decode(cache, table.AppendEncoding(nil), maxDocument, keepAll); err != nil {
 					t.Fatal(err)
 				}
 			},
 		})
 		for document := range uint32(maxDocument + 1) {
-			if entry := table.FindEntry(newContentID(document)); (entry != nil) != model[document] || entry != nil && entry.Document != document {
+			if entry := table.FindEntry(newContentID(document)); (entry.Document != 0) != model[document] || entry.Document != 0 && entry.Document != document {
 				t.Fatalf("document %d has entry %v; present in the model: %t", document, entry, model[document])
 			}
 		}
@@ -66,11 +68,11 @@ func TestContentTypeIsPartOfContentID(t *testing.T) {
 }
 
 func FuzzDecode(f *testing.F) {
-	table := New()
-	table.InsertEntry(Entry{Content: newContentID(1), Document: 1})
+	table := New(nil)
+	table.PutEntry(Entry{Content: newContentID(1), Document: 1})
 	f.Add(table.AppendEncoding(nil))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
-		if decoded, err := Decode(encoded, len(encoded), keepAll); err == nil && len(decoded.AppendEncoding(nil)) != len(encoded) {
+		if decoded, err := Decode(nil, encoded, len(encoded), keepAll); err == nil && len(decoded.AppendEncoding(nil)) != len(encoded) {
 			t.Errorf("%d bytes decode to %d entries", len(encoded), decoded.GetCount())
 		}
 	})

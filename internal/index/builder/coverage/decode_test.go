@@ -10,7 +10,7 @@ import (
 )
 
 func TestHalfOfASplitHasHalfOfTheContentTable(t *testing.T) {
-	whole, kept := NewTracker(), roaring.New()
+	whole, kept := NewTracker(nil), roaring.New()
 	for number := range uint64(1000) {
 		var content contenttable.ContentID
 		binary.LittleEndian.PutUint64(content[:], number)
@@ -18,7 +18,7 @@ func TestHalfOfASplitHasHalfOfTheContentTable(t *testing.T) {
 			kept.Add(document)
 		}
 	}
-	half, err := DecodeTracker(whole.AppendEncoding(nil), kept, kept)
+	half, err := DecodeTracker(nil, whole.AppendEncoding(nil), kept, kept)
 	if err != nil {
 		t.Fatal(err)
 	}

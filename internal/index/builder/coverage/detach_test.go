@@ -13,12 +13,12 @@ import (
 func TestDetachedDocumentKeepsItsLostIDAfterItsSegmentIsDeleted(t *testing.T) {
 	for body := range byte(16) {
 		content := contenttable.ComputeContentID(&object.Descriptor{SHA256: sha256.Sum256([]byte{body})})
-		tracker := NewTracker()
+		tracker := NewTracker(nil)
 		document, _ := tracker.BindContent(content)
 		bound := roaring.BitmapOf(document)
 		for restartIndex := range 3 {
 			var err error
-			if tracker, err = DecodeTracker(tracker.AppendEncoding(nil), roaring.New(), bound); err != nil {
+			if tracker, err = DecodeTracker(nil, tracker.AppendEncoding(nil), roaring.New(), bound); err != nil {
 				t.Fatal(err)
 			}
 			tracker.DetachDocuments(tracker.GetNewestCheckpoint(), bound)

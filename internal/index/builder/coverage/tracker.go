@@ -12,6 +12,7 @@ import (
 	"github.com/palisade-docs/quire/internal/base/codec"
 	"github.com/palisade-docs/quire/internal/index/bindings"
 	"github.com/palisade-docs/quire/internal/index/builder/contenttable"
+	"github.com/palisade-docs/quire/internal/index/paging"
 )
 
 // maxCheckpointCount bounds the Sets that are retained while text lags.
@@ -52,9 +53,9 @@ type Tracker struct {
 	checkpoints, settling []Checkpoint
 }
 
-// NewTracker returns a Tracker without documents.
-func NewTracker() *Tracker {
-	return &Tracker{table: contenttable.New(), nextDocument: 1, live: roaring.New(), unindexed: roaring.New(), missing: roaring.New(), deferred: roaring.New()}
+// NewTracker returns a Tracker without documents. cache may be nil.
+func NewTracker(cache *paging.Cache) *Tracker {
+	return &Tracker{table: contenttable.New(cache), nextDocument: 1, live: roaring.New(), unindexed: roaring.New(), missing: roaring.New(), deferred: roaring.New()}
 }
 
 // AppendEncoding appends the content table and the next document id to buffer.
@@ -63,13 +64,13 @@ func (t *Tracker) AppendEncoding(buffer []byte) []byte {
 }
 
 // DecodeTracker restores a Tracker whose segments hold indexed and whose keys name bound.
-func DecodeTracker(encoded []byte, indexed, bound *roaring.Bitmap) (*Tracker, error) {
+func DecodeTracker(cache *paging.Cache, encoded []byte, indexed, bound *roaring.Bitmap) (*Tracker, error) {
 	reader := codec.NewReader(encoded)
 	t := &Tracker{nextDocument: reader.ReadUint32(), live: roaring.New()}
 	kept := roaring.Or(indexed, bound)
 	var documents []uint32
 	var err error
-	t.table, err = contenttable.Decode(reader.GetRemaining(), int(kept.GetCardinality()), func(document uint32) bool {
+	t.table, err = contenttable.Decode(cache, reader.GetRemaining(), int(kept.GetCardinality()), func(document uint32) bool {
 		isKept := kept.Contains(document)
 		if isKept {
 			documents = append(documents, document)
@@ -138,22 +139,20 @@ func (t *Tracker) PrefetchContents(contents []contenttable.ContentID) {
 
 // FindDocument returns the document of content, or 0 if content is unknown.
 func (t *Tracker) FindDocument(content contenttable.ContentID) uint32 {
-	if entry := t.table.FindEntry(content); entry != nil {
-		return entry.Document
-	}
-	return 0
+	return t.table.FindEntry(content).Document
 }
 
 // BindContent records that the current round binds content to a key. A new document is queued.
 func (t *Tracker) BindContent(content contenttable.ContentID) (document uint32, isNew bool) {
 	round := t.newest.Round + 1
-	if entry := t.table.FindEntry(content); entry != nil {
+	if entry := t.table.FindEntry(content); entry.Document != 0 {
 		entry.Round = round
+		t.table.PutEntry(entry)
 		return entry.Document, false
 	}
 	document = t.nextDocument
 	t.nextDocument++
-	t.table.InsertEntry(contenttable.Entry{Content: content, Document: document, Round: round})
+	t.table.PutEntry(contenttable.Entry{Content: content, Document: document, Round: round})
 	t.live.Add(document)
 	t.unindexed.Add(document)
 	return document, true
@@ -296,12 +295,12 @@ func (t *Tracker) DetachDocuments(start Checkpoint, lost *roaring.Bitmap) *roari
 	detached := roaring.New()
 	for _, entry := range entries {
 		detached.Add(entry.Document)
-		if earlier := t.table.FindEntry(entry.Content); earlier != nil {
+		if earlier := t.table.FindEntry(entry.Content); earlier.Document != 0 {
 			// The earlier document has no key left. It waits for a sweep under a random id.
-			*earlier, entry = entry, *earlier
-			_, _ = rand.Read(entry.Content[:]) // It never fails.
+			_, _ = rand.Read(earlier.Content[:]) // It never fails.
+			t.table.PutEntry(earlier)
 		}
-		t.table.InsertEntry(entry)
+		t.table.PutEntry(entry)
 	}
 	return detached
 }

@@ -88,11 +88,11 @@ func (s *simulation) stepSweep(*rapid.T) {
 
 func (s *simulation) restart(t *rapid.T) {
 	through := s.tracker.GetNewestCheckpoint().Through
-	tracker, err := DecodeTracker(s.tracker.AppendEncoding(nil), s.segments, collectBound(s.set, through))
+	tracker, err := DecodeTracker(nil, s.tracker.AppendEncoding(nil), s.segments, collectBound(s.set, through))
 	if err != nil {
 		t.Fatal(err)
 	}
-	loader := bindings.NewLoader(through)
+	loader := bindings.NewLoader(nil, through)
 	s.set.Scan(through, keyspace.FullRange, func(binding bindings.Binding) bool {
 		loader.Add(binding)
 		return true
@@ -117,7 +117,7 @@ func (s *simulation) checkCoverage(t *rapid.T) {
 
 func TestCoveredVersionsHaveAllDocuments(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		s := &simulation{tracker: NewTracker(), set: bindings.NewLoader(1).Finish(), version: 1, segments: roaring.New()}
+		s := &simulation{tracker: NewTracker(nil), set: bindings.NewLoader(nil, 1).Finish(), version: 1, segments: roaring.New()}
 		s.tracker.FinishRound(s.set, nil)
 		for range 300 {
 			switch choice := rapid.Uint64().Draw(t, "choice") % 41; {
@@ -152,12 +152,12 @@ func TestCoveredVersionsHaveAllDocuments(t *testing.T) {
 }
 
 func TestDecodeRestoresIDSupply(t *testing.T) {
-	encoded := NewTracker().AppendEncoding(nil)
+	encoded := NewTracker(nil).AppendEncoding(nil)
 	binary.LittleEndian.PutUint32(encoded, math.MaxUint32-5)
-	if tracker, err := DecodeTracker(encoded, roaring.New(), roaring.New()); err != nil || tracker.GetRemainingIDCount() != 5 {
+	if tracker, err := DecodeTracker(nil, encoded, roaring.New(), roaring.New()); err != nil || tracker.GetRemainingIDCount() != 5 {
 		t.Errorf("decoded %+v, error %v", tracker, err)
 	}
-	if _, err := DecodeTracker(encoded, roaring.New(), roaring.BitmapOf(1)); err == nil {
+	if _, err := DecodeTracker(nil, encoded, roaring.New(), roaring.BitmapOf(1)); err == nil {
 		t.Error("a bound document without content was accepted")
 	}
 }
