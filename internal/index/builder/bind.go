@@ -67,7 +67,7 @@ func (b *changeBinder) getTypeTraits(descriptor *object.Descriptor) typeTraits {
 // bindCommits appends the changes of commits, and queues the bodies that the lineage has not seen.
 // It also returns changeBinder.replacements, which a scan does not need, since that binds every key again.
 func (l *lineage) bindCommits(changes []bindings.Change, commits []object.Commit, beginStep func()) ([]bindings.Change, map[uint32]uint32, error) {
-	queueLimitBytes := int(min(max(l.host.getBufferShareBytes(), minQueueBytes), maxQueueBytes))
+	queueLimitBytes := int(min(max(l.host.getBufferShareBytes()/2, minQueueBytes), maxQueueBytes))
 	l.mutex.Lock()
 	binder := changeBinder{lineage: l, isQueueing: l.getSegmentMemoryBytesLocked() <= maxSegmentMemoryBytes, queueLimitBytes: queueLimitBytes, changes: changes}
 	l.deferred.limitBytes = queueLimitBytes

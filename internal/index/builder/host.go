@@ -97,6 +97,8 @@ type Host struct {
 	// lastPurgeTimeMs is the time of the newest purge that pollPurges has seen.
 	lastPurgeTimeMs atomic.Uint64
 	pages           *paging.Cache
+	// lastFreeBytes is the measurement on which adjustPageLimit has acted last.
+	lastFreeBytes atomic.Int64
 	// scratchBytes is the budget of reserveScratchMemory.
 	scratchBytes *weighted.Weighted
 	// collections spaces the garbage collections that waitForPageMemory starts.

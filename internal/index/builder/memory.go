@@ -8,6 +8,7 @@ import (
 
 	weighted "golang.org/x/sync/semaphore"
 
+	"github.com/palisade-docs/quire/internal/base/heapsize"
 	"github.com/palisade-docs/quire/internal/base/lifetime"
 	"github.com/palisade-docs/quire/internal/index/paging"
 	"github.com/palisade-docs/quire/internal/storage/disk"
@@ -18,8 +19,9 @@ import (
 
 const (
 	pageFileName = "pages"
-	// The cache has the node's memory divided by pageMemoryDivisor, and each kind of buffer that divided by bufferMemoryDivisor.
-	pageMemoryDivisor   = 4
+	// The cache has what the rest of the node leaves of the heap, between the memory divided by these two.
+	minPageMemoryDivisor, maxPageMemoryDivisor = 8, 2
+	// Each kind of buffer has the memory divided by bufferMemoryDivisor.
 	bufferMemoryDivisor = 16
 	// The indexes stop advancing while what remains of their evicted pages exceeds maxOverheadEighths of the memory, and
 	// minOverheadBytes. A rebuild stops earlier, at maxRebuildOverheadEighths.
@@ -42,12 +44,25 @@ func (h *Host) openMemoryBudgets() {
 	}
 	h.scratchBytes, h.collections.Interval = weighted.NewWeighted(h.getBufferBudgetBytes()), collectionInterval
 	h.pages = paging.NewCache(paging.Config{
-		FS: fs, Path: fs.PathJoin(h.config.Directory, pageFileName), LimitBytes: h.getPageLimitBytes(),
+		FS: fs, Path: fs.PathJoin(h.config.Directory, pageFileName), LimitBytes: h.getMaxPageLimitBytes(),
 		CheckSpace: h.config.Disk.CheckDisposableSpace, OnLoss: h.reloadPartitions,
 	})
 }
 
-func (h *Host) getPageLimitBytes() int64 { return h.config.GetMemoryBytes() / pageMemoryDivisor }
+func (h *Host) getMaxPageLimitBytes() int64 { return h.config.GetMemoryBytes() / maxPageMemoryDivisor }
+
+// adjustPageLimit reacts once to the result of each garbage collection.
+func (h *Host) adjustPageLimit() {
+	if freeBytes := heapsize.MeasureFreeBytes(); h.lastFreeBytes.Swap(freeBytes) != freeBytes {
+		statistics := h.pages.GetStatistics()
+		h.pages.SetLimit(computePageLimit(h.config.GetMemoryBytes(), statistics.ResidentBytes+statistics.OverheadBytes, freeBytes))
+	}
+}
+
+// computePageLimit leaves half of the heap's freeBytes to the rest of the node. They are negative above the collector's soft limit.
+func computePageLimit(memoryBytes, usedBytes, freeBytes int64) int64 {
+	return min(max(usedBytes+min(freeBytes, freeBytes/2), memoryBytes/minPageMemoryDivisor), memoryBytes/maxPageMemoryDivisor)
+}
 
 func (h *Host) getBufferBudgetBytes() int64 { return h.config.GetMemoryBytes() / bufferMemoryDivisor }
 
@@ -97,6 +112,7 @@ func (l *lineage) waitForPageMemory(ctx context.Context) error {
 	defer p.pageWriteTimer.setCondition(false)
 	maxOverheadBytes := max(h.config.GetMemoryBytes()/8, minOverheadBytes/maxOverheadEighths) * eighthCount
 	for retries := (backoff{}); ctx.Err() == nil; {
+		h.adjustPageLimit()
 		err, isFull := h.pages.Reclaim(), h.pages.GetStatistics().OverheadBytes > maxOverheadBytes
 		if err == nil && !isFull {
 			return nil

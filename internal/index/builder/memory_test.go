@@ -21,9 +21,9 @@ import (
 )
 
 const (
-	// smallMemoryBytes gives the builders of a node 64 KiB for segments, and 256 KiB for pages.
+	// smallMemoryBytes gives the builders of a node 64 KiB for segments, and 512 KiB for pages.
 	smallMemoryBytes = 1 << 20
-	// maxStalledPartitionBytes is reached only if both are nearly full.
+	// maxStalledPartitionBytes adds the bindings and the content table of those segments, and one round.
 	maxStalledPartitionBytes = 256 << 10
 	loadCommitCount          = 60
 )
@@ -109,7 +109,7 @@ func (f *fixture) putLongKeys(commitCount int) {
 
 func configureSmallMemory(nodeIndex int, config *node.Config) {
 	disablePlacement(nodeIndex, config)
-	config.MemoryBytes = 8 << 20
+	config.MemoryBytes = 4 << 20
 }
 
 const pageFilePath = indexPath + "/pages"
@@ -118,7 +118,7 @@ const pageFilePath = indexPath + "/pages"
 func (f *fixture) checkIndexesWithinLimit() {
 	f.t.Helper()
 	f.checkIndexes()
-	const maxBytes = 8 << 20 / 3
+	const maxBytes = 5 << 19
 	if status := f.getStatus()[0]; status.MemoryBytes > maxBytes {
 		f.t.Errorf("the partition has %d bytes in memory, expected at most %d", status.MemoryBytes, maxBytes)
 	}

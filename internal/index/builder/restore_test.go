@@ -114,7 +114,7 @@ func TestKnownIssueLaterPageOfALargeScopeFailsWithoutItsLease(t *testing.T) {
 	knownissue.ExpectFailure(t, "snapshot_too_old")
 	options := testcluster.Options{Init: quire.InitOptions{ReadWindow: 2 * time.Minute}, ConfigureNode: configureSmallMemory}
 	runSerialClusterTest(t, options, func(f *fixture) {
-		f.putLongKeys(10)
+		f.putLongKeys(6)
 		f.checkIndexes()
 		first, err := f.client.Search(f.t.Context(), quire.MatchPrefix("acme/"), quire.WithPageSize(1))
 		f.requireNoError(err)

@@ -25,8 +25,8 @@ const (
 	// spool and the history that the pin holds in the shard stores, however long the scan takes.
 	maxSpoolBytes  = 32 << 20
 	maxSnapshotAge = time.Minute
-	// changeOverheadBytes is the memory of a spooled change besides its key.
-	changeOverheadBytes = 64
+	// changeOverheadBytes is the memory of a spooled change besides its key, with the growth of the slice and its later redo log.
+	changeOverheadBytes = 256
 	spoolStepCount      = 512
 )
 

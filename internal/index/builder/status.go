@@ -167,7 +167,7 @@ func (l *lineage) describeGenerationLocked(kind generation.Kind) *quirev1.Genera
 
 // FillReport adds the partitions that this node builds to report. It never waits for a builder.
 func (h *Host) FillReport(report *topologypb.NodeReport) {
-	report.IndexLimitBytes, report.IsIndexUnwritable = h.getPageLimitBytes(), h.isUnwritable()
+	report.IndexLimitBytes, report.IsIndexUnwritable = h.getMaxPageLimitBytes(), h.isUnwritable()
 	for _, running := range h.listPartitions() {
 		entry := &topologypb.IndexPartitionReport{Id: running.id}
 		if summary := running.summary.Load(); summary != nil {

@@ -83,3 +83,11 @@ func TestProgressEstimatesRemainingTime(t *testing.T) {
 		t.Errorf("a quarter of a scan in 1 s gives %v", actual)
 	}
 }
+
+func TestPageLimitYieldsToTheRestOfTheNode(t *testing.T) {
+	for _, test := range []struct{ usedBytes, freeBytes, expected int64 }{{100, 400, 300}, {300, 400, 400}, {300, -50, 250}, {300, -280, 100}} {
+		if actual := computePageLimit(800, test.usedBytes, test.freeBytes); actual != test.expected {
+			t.Errorf("%+v: the limit is %d", test, actual)
+		}
+	}
+}

@@ -22,7 +22,7 @@ type Config struct {
 	FS vfs.FS
 	// Path names the file, which exists only once a page has been written.
 	Path string
-	// LimitBytes bounds the buffers together with the overhead of all pages.
+	// LimitBytes bounds the buffers together with the overhead of all pages, until SetLimit replaces it.
 	LimitBytes int64
 	// CheckSpace precedes each growth of the file by byteCount, and prevents it with an error.
 	CheckSpace func(byteCount int64) error
@@ -107,6 +107,13 @@ func (c *Cache) GetStatistics() Statistics {
 		ResidentBytes: c.lists[stateDirty].byteCount + c.lists[stateClean].byteCount, TotalBytes: c.pageBytes, OverheadBytes: c.pageCount * pageOverheadBytes,
 		ReadCount: c.file.readCount.Load(), WriteCount: c.file.writeCount.Load(), IsBusy: c.file.pendingCount.Load() > 0,
 	}
+}
+
+// SetLimit takes effect at the next Reclaim, or when a page is created or read.
+func (c *Cache) SetLimit(limitBytes int64) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.config.LimitBytes = limitBytes
 }
 
 // Reclaim retries after a failed write, and deletes the file if no page needs it. It returns an error while the
