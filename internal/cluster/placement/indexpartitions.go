@@ -42,11 +42,18 @@ type partitionState struct {
 	report      *topologypb.IndexPartitionReport
 	objectCount uint64
 	stateBytes  int64
+	searchLoad  float64
 	splitKey    []byte
 	// splitFraction of the objects lie below splitKey. It is 0 if that is unknown.
 	splitFraction float64
 	// isCurrent means that the builder is up and has caught up.
 	isCurrent bool
+}
+
+// builderLoad sums the partitions of one node. Each counts as one more object.
+type builderLoad struct {
+	objectCount float64
+	usages      [indexResourceCount]float64
 }
 
 // indexPlanner places index partitions. A failover takes effect at once, and the new builder loads the
@@ -59,9 +66,8 @@ type indexPlanner struct {
 	// those that cannot write index files only if no other can.
 	builders             []*member
 	hasCatchingUpBuilder bool
-	// objectCounts and standbyCounts are by member index, as is arrivingBytes, the memory of the partitions that this pass has moved.
-	arrivingBytes []int64
-	objectCounts  []uint64
+	// loads and standbyCounts are by member index.
+	loads         []builderLoad
 	standbyCounts []int
 	// A partition always splits above maxCount objects, and for balance above splitCount.
 	maxCount, splitCount uint64
@@ -74,7 +80,7 @@ type indexPlanner struct {
 func (p *planner) planIndexPartitions() {
 	ip := &indexPlanner{
 		planner: p, builders: filterItems(p.shardPool.candidates, func(m *member) bool { return m.isDependable() && !m.isDeparting() }),
-		objectCounts: make([]uint64, len(p.members)+1), standbyCounts: make([]int, len(p.members)+1), arrivingBytes: make([]int64, len(p.members)+1),
+		loads: make([]builderLoad, len(p.members)+1), standbyCounts: make([]int, len(p.members)+1),
 	}
 	if writable := filterItems(ip.builders, func(m *member) bool { return !m.Report.GetIsIndexUnwritable() }); len(writable) > 0 {
 		ip.builders = writable
@@ -85,7 +91,11 @@ func (p *planner) planIndexPartitions() {
 	ip.hasCatchingUpBuilder = slices.ContainsFunc(ip.builders, func(m *member) bool { return m.IsCatchingUp })
 	ip.collectPartitions()
 	ip.replaceBuilders()
-	ip.relieveEvictedPartitions()
+	if !ip.isMassFailure() {
+		ip.spreadGrowingPartitions()
+		ip.relieveBuilders(resourceSearch)
+		ip.relieveBuilders(resourceMemory)
+	}
 	ip.resizePartitions()
 	ip.balancePartitions()
 	ip.assignStandbys()
@@ -102,23 +112,31 @@ func (p *indexPlanner) collectPartitions() {
 		if state.isCurrent = report.GetIsCurrent() && state.builder.IsUp; report.GetIsCurrent() || report.GetObjectCount() >= state.objectCount {
 			state.objectCount, state.splitKey, state.splitFraction = report.GetObjectCount(), report.GetSplitKey(), float64(report.GetSplitFraction())
 		}
-		if state.report, state.stateBytes = report, report.GetStateBytes(); state.isEvicted() {
-			state.splitKey, state.splitFraction = report.SplitKey, float64(report.SplitFraction)
-		}
+		state.report, state.stateBytes, state.searchLoad = report, report.GetStateBytes(), float64(report.GetSearchLoad())
+		p.inheritUsage(state)
 		if state.builder.IsUp {
 			p.addedCount += report.GetAddedObjectCount()
 		}
 		if state.isCurrent || !p.needsPredecessors(partition, report) {
-			partition.Predecessors = nil
+			partition.Predecessors, partition.IsBuiltFromStore = nil, false
 		}
 		p.partitions = append(p.partitions, state)
-		p.objectCounts[state.builder.index] += state.objectCount + 1
+		p.addLoad(state, 1)
 		p.totalCount += state.objectCount
 	}
 	p.maxCount = getSettings(p.next).MaxIndexPartitionObjects
 	p.splitCount = p.maxCount
 	if p.storageCount > 1 {
 		p.splitCount = min(p.maxCount, max(p.maxCount/indexSplitRatio, p.totalCount/uint64(indexPartitionsPerNode*p.storageCount)))
+	}
+}
+
+// addLoad adds partition to the load of its builder, or with a sign of -1 subtracts it.
+func (p *indexPlanner) addLoad(partition *partitionState, sign float64) {
+	load := &p.loads[partition.builder.index]
+	load.objectCount += sign * float64(partition.objectCount+1)
+	for resource := range indexResourceCount {
+		load.usages[resource] += sign * partition.getUsage(resource, partition.builder)
 	}
 }
 
@@ -150,7 +168,7 @@ func (p *indexPlanner) canRebalance(partition *partitionState) bool {
 		// It would read journals and bodies from the nodes that already do its work and serve its catch-up.
 		return false
 	}
-	excessCount := float64(p.objectCounts[partition.builder.index]) - p.getMeanCount()
+	excessCount := p.loads[partition.builder.index].objectCount - p.getMeanCount()
 	return partition.isCurrent && p.addedCount <= p.totalCount/indexGrowthDivisor || excessCount > float64(p.maxCount/urgentExcessDivisor)
 }
 
@@ -158,8 +176,12 @@ func (s *partitionState) hasSplitKey() bool {
 	return bytes.Compare(s.Range.Start, s.splitKey) < 0 && bytes.Compare(s.splitKey, s.Range.End) < 0
 }
 
+func (s *partitionState) getMiddlePoint() []*topologypb.IndexSplitPoint {
+	return []*topologypb.IndexSplitPoint{{Key: s.splitKey, LowerFraction: float32(cmp.Or(s.splitFraction, 0.5))}}
+}
+
 func (p *indexPlanner) shouldSplit(partition *partitionState) bool {
-	if partition.objectCount <= p.splitCount || !partition.builder.IsUp || len(partition.Predecessors) > 0 || !partition.hasSplitKey() || partition.isEvicted() {
+	if partition.objectCount <= p.splitCount || !partition.builder.IsUp || len(partition.Predecessors) > 0 || !partition.hasSplitKey() {
 		return false
 	}
 	if partition.objectCount > p.maxCount {
@@ -168,7 +190,7 @@ func (p *indexPlanner) shouldSplit(partition *partitionState) bool {
 	if isNestedKey(partition.splitKey) && partition.objectCount <= p.maxCount/nestedIndexSplitRatio {
 		return false
 	}
-	getLoadRatio := func(builder *member) float64 { return float64(p.objectCounts[builder.index]) / p.getMeanCount() }
+	getLoadRatio := func(builder *member) float64 { return p.loads[builder.index].objectCount / p.getMeanCount() }
 	ratio := getLoadRatio(partition.builder)
 	// Only the most loaded node splits for an underloaded one, since one split may be enough.
 	return p.canRebalance(partition) && (ratio > maxIndexLoadRatio ||
@@ -176,7 +198,7 @@ func (p *indexPlanner) shouldSplit(partition *partitionState) bool {
 }
 
 func (p *indexPlanner) compareLoads(a, b *member) int {
-	return cmp.Compare(p.objectCounts[a.index], p.objectCounts[b.index])
+	return cmp.Compare(p.loads[a.index].objectCount, p.loads[b.index].objectCount)
 }
 
 // setBuilder makes the previous builder the standby, since it has the newest generation.
@@ -184,14 +206,13 @@ func (p *indexPlanner) setBuilder(partition *partitionState, builder *member) {
 	if builder == partition.builder {
 		return
 	}
-	p.objectCounts[partition.builder.index] -= partition.objectCount + 1
-	p.objectCounts[builder.index] += partition.objectCount + 1
+	p.addLoad(partition, -1)
 	if partition.builder.IsUp || partition.Standby == builder.Id {
 		partition.Standby = partition.Builder
 	}
 	partition.Builder, partition.InheritedObjectCount = builder.Id, partition.objectCount
 	partition.builder, partition.isCurrent, partition.splitKey, partition.report = builder, false, nil, nil
-	p.arrivingBytes[builder.index] += partition.stateBytes
+	p.addLoad(partition, 1)
 }
 
 func (m *member) isDeparting() bool { return m.Report.GetIsStopping() || m.HasBuilderExited }
@@ -243,7 +264,8 @@ func (p *indexPlanner) resizePartitions() {
 		keyRange, last := partition.Range, len(resized)-1
 		switch {
 		case p.shouldSplit(partition):
-			lower, upper := p.splitPartition(partition)
+			parts := p.splitPartition(partition, partition.getMiddlePoint())
+			lower, upper := parts[0], parts[1]
 			smaller := upper
 			if lower.objectCount+1 < upper.objectCount {
 				smaller = lower
@@ -256,10 +278,12 @@ func (p *indexPlanner) resizePartitions() {
 			if lower.objectCount > larger.objectCount {
 				larger = lower
 			}
-			p.objectCounts[lower.builder.index] -= lower.objectCount + 1
-			p.objectCounts[partition.builder.index] -= partition.objectCount + 1
+			p.addLoad(lower, -1)
+			p.addLoad(partition, -1)
 			resized[last] = p.derivePartition(larger, lower.Range.Start, keyRange.End, lower.objectCount+partition.objectCount)
 			resized[last].Predecessors = []*topologypb.IndexPartition{describePredecessor(lower), describePredecessor(partition)}
+			resized[last].stateBytes, resized[last].searchLoad = lower.stateBytes+partition.stateBytes, lower.searchLoad+partition.searchLoad
+			p.addLoad(resized[last], 1)
 			surplusCount--
 			findExtremes()
 		default:
@@ -269,33 +293,51 @@ func (p *indexPlanner) resizePartitions() {
 	p.partitions = resized
 }
 
-// splitPartition returns the two successors of partition, which has a split key, on its nodes.
-func (p *indexPlanner) splitPartition(partition *partitionState) (lower, upper *partitionState) {
-	p.objectCounts[partition.builder.index] -= partition.objectCount + 1
-	fraction := cmp.Or(partition.splitFraction, 0.5)
-	lowerCount, lowerBytes := uint64(float64(partition.objectCount)*fraction), int64(float64(partition.stateBytes)*fraction)
-	lower = p.derivePartition(partition, partition.Range.Start, partition.splitKey, lowerCount)
-	upper = p.derivePartition(partition, partition.splitKey, partition.Range.End, partition.objectCount-lowerCount)
-	lower.stateBytes, upper.stateBytes = lowerBytes, partition.stateBytes-lowerBytes
-	return lower, upper
+// splitPartition returns the successors of partition, on its nodes. points are ascending, and lie within its range.
+func (p *indexPlanner) splitPartition(partition *partitionState, points []*topologypb.IndexSplitPoint) (parts []*partitionState) {
+	p.addLoad(partition, -1)
+	start, startFraction := partition.Range.Start, 0.0
+	countObjects := func(fraction float64) uint64 { return uint64(float64(partition.objectCount) * fraction) }
+	for _, end := range slices.Concat(points, []*topologypb.IndexSplitPoint{{Key: partition.Range.End, LowerFraction: 1}}) {
+		endFraction := min(max(float64(end.LowerFraction), startFraction), 1)
+		part := p.derivePartition(partition, start, end.Key, countObjects(endFraction)-countObjects(startFraction))
+		part.stateBytes, part.searchLoad = int64(float64(partition.stateBytes)*(endFraction-startFraction)), partition.searchLoad*(endFraction-startFraction)
+		p.addLoad(part, 1)
+		parts, start, startFraction = append(parts, part), end.Key, endFraction
+	}
+	return parts
 }
 
 // shouldMerge reports whether two adjacent partitions are both small. A large partition does not
 // absorb an empty one, because a merged partition scans all of its keys.
 func (p *indexPlanner) shouldMerge(lower, upper *partitionState) bool {
-	limitBytes := min(lower.builder.Report.GetIndexLimitBytes(), upper.builder.Report.GetIndexLimitBytes())
-	return lower.isCurrent && upper.isCurrent && lower.objectCount+upper.objectCount <= p.splitCount/mergeRatio &&
-		(limitBytes == 0 || lower.stateBytes+upper.stateBytes < limitBytes/minEvictedSplitDivisor)
+	maxCount := p.splitCount / mergeRatio
+	if isNestedKey(upper.Range.Start) {
+		maxCount = max(maxCount, p.maxCount/minSearchedPartDivisor) // The growth for which the folder was divided has ended early.
+	}
+	isGrowing := func(partition *partitionState) bool {
+		return partition.report.GetAddedObjectCount() > partition.objectCount/indexGrowthDivisor && p.addedCount > p.maxCount/minGrowingPartDivisor
+	}
+	if !lower.isCurrent || !upper.isCurrent || lower.objectCount+upper.objectCount > maxCount || isGrowing(lower) || isGrowing(upper) {
+		return false
+	}
+	for resource := range indexResourceCount {
+		for _, builder := range []*member{lower.builder, upper.builder} {
+			if lower.getUsage(resource, builder)+upper.getUsage(resource, builder) > maxMergedUsage {
+				return false
+			}
+		}
+	}
+	return true
 }
 
 func describePredecessor(partition *partitionState) *topologypb.IndexPartition {
 	return &topologypb.IndexPartition{Id: partition.Id, Range: partition.Range.CloneVT(), Builder: partition.Builder}
 }
 
-// derivePartition returns a successor of parent with a new id, on the same nodes.
+// derivePartition returns a successor of parent with a new id, on the same nodes. The caller adds its load.
 func (p *indexPlanner) derivePartition(parent *partitionState, start, end []byte, objectCount uint64) *partitionState {
 	p.next.NextIndexPartitionId++
-	p.objectCounts[parent.builder.index] += objectCount + 1
 	return &partitionState{builder: parent.builder, objectCount: objectCount, IndexPartition: &topologypb.IndexPartition{
 		Id: p.next.NextIndexPartitionId - 1, Range: &topologypb.KeyRange{Start: start, End: end},
 		Builder: parent.Builder, Standby: parent.Standby, InheritedObjectCount: objectCount,
@@ -306,9 +348,9 @@ func (p *indexPlanner) derivePartition(parent *partitionState, start, end []byte
 // getGain returns how much the move of partition to target lowers the variance of the object counts,
 // or 0 if that is not worth a move.
 func (p *indexPlanner) getGain(partition *partitionState, target *member) float64 {
-	gap, weight := float64(p.objectCounts[partition.builder.index])-float64(p.objectCounts[target.index]), float64(partition.objectCount+1)
+	gap, weight := p.loads[partition.builder.index].objectCount-p.loads[target.index].objectCount, float64(partition.objectCount+1)
 	minGap := max(minIndexImbalance*p.getMeanCount(), float64(p.splitCount)/mergeRatio, minIndexGainFactor*weight)
-	if gap <= minGap || target.isFull || partition.objectCount == 0 || target.Report.GetIndexLimitBytes() > 0 && !p.hasMemoryFor(target, partition.stateBytes) {
+	if gap <= minGap || target.isFull || partition.objectCount == 0 || !p.acceptsUsage(target, partition) {
 		return 0
 	}
 	return weight * (gap - weight)
@@ -326,7 +368,7 @@ func (s *partitionState) isInHandover() bool {
 
 // balancePartitions gives each node that has caught up at most one more partition.
 func (p *indexPlanner) balancePartitions() {
-	isBuilding, freeCount := make([]bool, len(p.objectCounts)), getSpreadMoveLimit(len(p.builders))
+	isBuilding, freeCount := make([]bool, len(p.loads)), getSpreadMoveLimit(len(p.builders))
 	for _, partition := range p.partitions {
 		freeCount -= convertBool(partition.isInHandover())
 		isBuilding[partition.builder.index] = isBuilding[partition.builder.index] || !partition.isCurrent

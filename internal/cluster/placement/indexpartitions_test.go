@@ -8,9 +8,9 @@ import (
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 )
 
-// newIndexInput returns three nodes whose partitions are current and have objectCounts.
+// newIndexInput returns a node for each of objectCounts, whose partition is current.
 func newIndexInput(t *testing.T, objectCounts ...uint64) Input {
-	m := newModel(t, 9, 3, 3, new(uint32(1)))
+	m := newModel(t, 9, len(objectCounts), 3, new(uint32(1)))
 	m.settle()
 	for index, partition := range m.input.Map.IndexPartitions {
 		m.input.Health[partition.Builder].Report.IndexPartitions = []*topologypb.IndexPartitionReport{{
@@ -148,8 +148,8 @@ func TestBalanceMovesNoPartitionToANodeWithoutMemory(t *testing.T) {
 	for _, health := range input.Health {
 		health.Report.IndexLimitBytes = 100
 	}
-	getFirstIndexReport(input).StateBytes = 1000
 	builder := input.Map.IndexPartitions[0].Builder
+	getFirstIndexReport(input).StateBytes, input.Health[builder].Report.IndexLimitBytes = 1000, 10_000
 	if partitions := PlanNextMap(input).IndexPartitions; partitions[0].Builder != builder || partitions[1].Builder != builder {
 		t.Errorf("the partitions are %v, expected both parts to stay on node %d", partitions, builder)
 	}

@@ -19,7 +19,7 @@ type obstacleDescription struct {
 
 var obstacleDescriptions = map[topologypb.IndexObstacle]obstacleDescription{
 	topologypb.IndexObstacle_INDEX_OBSTACLE_MEMORY: {
-		text: "do not fit in memory, and refuse searches; they split or move if a node has room, and otherwise add memory or nodes, or delete objects",
+		text: "have stopped advancing, since their node has too many objects for its memory; they move if another has room, and otherwise add memory or nodes",
 	},
 	topologypb.IndexObstacle_INDEX_OBSTACLE_DEFECT: {
 		text: "failed because of a defect in Quire, and refuse searches until they are rebuilt; the node's log has the cause",

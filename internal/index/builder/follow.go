@@ -27,9 +27,10 @@ const (
 	// A page of changes takes about pageExpansionFactor times its size while it is applied.
 	minPageBytes, maxPageBytes = 256 << 10, 16 << 20
 	pageExpansionFactor        = 4
-	// maxGapDuration is how long a builder waits for the replicas to copy changes that they lack. The
-	// node that has them may never return.
-	maxGapDuration = 10 * time.Second
+	// A builder waits for the replicas to copy changes that they lack about as long as a scan takes, within these bounds.
+	// The node that has them may never return, and during a load its stripes move on before the copy has finished.
+	minGapDuration, maxGapDuration = time.Second, 10 * time.Second
+	scanDurationPerKey             = 10 * time.Microsecond
 	// A builder scans instead of replaying if it lacks more commits than this, and than its keys divided by keysPerReplayedCommit.
 	maxAlwaysReplayedCount = 20_000
 	keysPerReplayedCommit  = 2
@@ -55,7 +56,8 @@ func (l *lineage) followJournal(ctx context.Context) {
 			if hasGap && gapTime.IsZero() {
 				gapTime = time.Now()
 			}
-			if needsScan = errcode.Has(err, errcode.JournalTruncated) || hasGap && time.Since(gapTime) >= maxGapDuration; needsScan {
+			gapDuration := min(max(time.Duration(l.getObjectCount())*scanDurationPerKey, minGapDuration), maxGapDuration)
+			if needsScan = errcode.Has(err, errcode.JournalTruncated) || hasGap && time.Since(gapTime) >= gapDuration; needsScan {
 				l.partition.logger.Info("the change journals have a gap; comparing the index with a snapshot", "cause", err)
 			}
 		}

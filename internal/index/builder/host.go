@@ -188,10 +188,10 @@ func (h *Host) followView(ctx context.Context) {
 // reconcileWorkers makes the workers match next. previous is nil at the start.
 func (h *Host) reconcileWorkers(previous, next *topology.Map) {
 	assignments := h.listPredecessors(next)
-	predecessors := map[uint64][]*topologypb.IndexPartition{}
+	entries := map[uint64]*topologypb.IndexPartition{}
 	for _, entry := range next.IndexPartitions {
 		if entry.Builder == h.config.NodeID || entry.Standby == h.config.NodeID {
-			assignments, predecessors[entry.Id] = append(assignments, newAssignment(next, entry)), entry.Predecessors
+			assignments, entries[entry.Id] = append(assignments, newAssignment(next, entry)), entry
 		}
 	}
 	for _, predecessor := range h.listPredecessors(previous) {
@@ -210,7 +210,7 @@ func (h *Host) reconcileWorkers(previous, next *topology.Map) {
 		case assigned.builder != h.config.NodeID:
 			h.workers[assigned] = startStandby(h, assigned)
 		default:
-			started := startPartition(h, assigned, lostRanges, predecessors[assigned.id], h.listCopyHolders(assigned.keyRange, next, previous))
+			started := startPartition(h, assigned, lostRanges, entries[assigned.id], h.listCopyHolders(assigned.keyRange, next, previous))
 			h.workers[assigned] = started
 			h.mutex.Lock()
 			h.partitions[assigned.id] = started

@@ -80,7 +80,7 @@ type lineage struct {
 	lastSweep sweepBase
 	// sweptThrough is the version of lastSweep, and erasedPurgeTimeMs is as in the manifest.
 	sweptThrough, erasedPurgeTimeMs uint64
-	split                           splitPoint
+	distribution                    keyDistribution
 
 	// isServing is false while the lineage is a replacement.
 	isServing bool
@@ -129,6 +129,7 @@ func (l *lineage) start() {
 	l.startTask(l.runBackfill)
 	l.startTask(l.maintainMemory)
 	l.startTask(l.maintainDisk)
+	l.startTask(l.sampleKeys)
 }
 
 // close stops the lineage and releases its segments.

@@ -21,6 +21,8 @@ const (
 	pageFileName = "pages"
 	// The cache has what the rest of the node leaves of the heap, between the memory divided by these two.
 	minPageMemoryDivisor, maxPageMemoryDivisor = 8, 2
+	// The pages leave the memory divided by garbageMemoryDivisor for garbage, which each read of a page creates.
+	garbageMemoryDivisor = 6
 	// Each kind of buffer has the memory divided by bufferMemoryDivisor.
 	bufferMemoryDivisor = 16
 	// The indexes stop advancing while what remains of their evicted pages exceeds maxOverheadEighths of the memory, and
@@ -61,6 +63,7 @@ func (h *Host) adjustPageLimit() {
 
 // computePageLimit leaves half of the heap's freeBytes to the rest of the node. They are negative above the collector's soft limit.
 func computePageLimit(memoryBytes, usedBytes, freeBytes int64) int64 {
+	freeBytes -= memoryBytes / garbageMemoryDivisor
 	return min(max(usedBytes+min(freeBytes, freeBytes/2), memoryBytes/minPageMemoryDivisor), memoryBytes/maxPageMemoryDivisor)
 }
 

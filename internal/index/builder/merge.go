@@ -30,16 +30,14 @@ const (
 	maxYoungCount  = 64
 )
 
-// maintainMemory merges the segments in memory, sweeps unbound content and updates the split key.
+// maintainMemory merges the segments in memory, and sweeps unbound content.
 func (l *lineage) maintainMemory(ctx context.Context) {
 	var nextSweep sweepBase
-	var splits splitKeySchedule
 	for l.mergeSignal.WaitWithTimeout(ctx, growthWindow) {
 		l.host.writers.dropWriters(maxWriterIdleTime)
 		l.sweepIfDue(&nextSweep)
 		l.promoteSegments()
 		l.runLocked(func() { l.bodyFailureTimer.setCondition(!l.deferred.failed.IsEmpty()) })
-		l.updateSplitKeyIfDue(&splits)
 		if l.memoryMergeSlot.acquire(ctx) != nil {
 			return
 		}

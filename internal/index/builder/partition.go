@@ -35,8 +35,8 @@ type partition struct {
 	tokenizedCount atomic.Uint64
 	standbyVersion atomic.Uint64
 	// warmupDeadline is nil unless the partition waits for its first documents.
-	warmupDeadline atomic.Pointer[time.Time]
-	growth         growthMeter
+	warmupDeadline     atomic.Pointer[time.Time]
+	growth, searchTime growthMeter
 	// publishedCounts numbers the generations of each kind.
 	publishedCounts [2]atomic.Uint64
 
@@ -44,8 +44,9 @@ type partition struct {
 	hasPanicked atomic.Bool
 	// defectTimer runs from a panic until the partition has indexed its text again. The others run during waitForPageMemory.
 	defectTimer, overheadTimer, suspensionTimer, pageWriteTimer conditionTimer
-	// timedOutNodes are the sources that the current recovery skips. It belongs to the goroutine of runLineages.
-	timedOutNodes []topology.NodeID
+	// timedOutNodes are the sources that the current recovery skips. Like isBuiltFromStore, it belongs to the goroutine of runLineages.
+	timedOutNodes    []topology.NodeID
+	isBuiltFromStore bool
 
 	mutex sync.Mutex
 	// current is nil while the partition loads. replacement is nil except during a rebuild.
@@ -54,9 +55,9 @@ type partition struct {
 	cancelLineages context.CancelCauseFunc
 }
 
-// startPartition starts building. copyHolders are the nodes that may have a generation of the range.
+// startPartition starts building. copyHolders are the nodes that may have a generation of the range. entry is nil for a predecessor.
 func startPartition(
-	host *Host, assigned assignment, lostRanges keyspace.RangeSet, predecessors []*topologypb.IndexPartition, copyHolders []topology.NodeID,
+	host *Host, assigned assignment, lostRanges keyspace.RangeSet, entry *topologypb.IndexPartition, copyHolders []topology.NodeID,
 ) *partition {
 	p := &partition{
 		assignment: assigned, host: host, logger: host.config.Logger.With("index_partition", assigned.id),
@@ -65,7 +66,11 @@ func startPartition(
 	}
 	p.tasks.Start(func(ctx context.Context) {
 		var retries backoff
-		for sources := p.requestHandovers(ctx, predecessors); ctx.Err() == nil; sources = nil {
+		var sources []generationstore.Source
+		if p.isBuiltFromStore = entry.GetIsBuiltFromStore(); !p.isBuiltFromStore {
+			sources = p.requestHandovers(ctx, entry.GetPredecessors())
+		}
+		for ; ctx.Err() == nil; sources, p.isBuiltFromStore = nil, false {
 			runContext, cancel := context.WithCancelCause(ctx)
 			p.setCancellation(cancel)
 			if p.runRecovering(func() { p.runLineages(runContext, sources, copyHolders) }); ctx.Err() == nil {
@@ -112,6 +117,9 @@ func (p *partition) runLineages(ctx context.Context, handedOver []generationstor
 	var current *lineage
 	if _, hasDefect := p.defectTimer.measureDuration(); hasDefect {
 		current = newLineage(p, p.getDirectory(0)) // Any copy of the files may cause the panic again.
+	} else if p.isBuiltFromStore {
+		current = newLineage(p, p.getDirectory(0))
+		current.recovery = recoveryComparison // Unlike a rebuild, it must keep up with a load, and so is not paced.
 	} else if current = p.loadBestSource(ctx, handedOver, true); current == nil {
 		current = p.recoverLineage(ctx, copyHolders)
 	}

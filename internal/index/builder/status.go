@@ -29,6 +29,8 @@ const (
 const (
 	// maxCurrentLag is the largest lag of a partition that is reported as current.
 	maxCurrentLag = 2 * time.Second
+	// searchLoadWindow exceeds the longest evaluation, so that one search is no load.
+	searchLoadWindow = 5 * time.Second
 	// assumedDocumentTime estimates a backfill that has not finished a batch yet.
 	assumedDocumentTime = 100 * time.Microsecond
 	// The first batches include startup delays, so a recovery has no remaining time until it reaches one of these.
@@ -171,9 +173,7 @@ func (h *Host) FillReport(report *topologypb.NodeReport) {
 	for _, running := range h.listPartitions() {
 		entry := &topologypb.IndexPartitionReport{Id: running.id}
 		if summary := running.summary.Load(); summary != nil {
-			entry.ObjectCount, entry.SplitKey, entry.SplitFraction = summary.objectCount, []byte(summary.split.key), summary.split.lowerFraction
-			entry.StateBytes = summary.stateBytes
-			entry.AddedObjectCount = running.growth.measureGrowth(summary.objectCount, time.Now())
+			running.fillLoad(entry, summary)
 			entry.IsCurrent = !running.isWarmingUp() && summary.settledThrough > 0 && h.timeline.getLag(summary.settledThrough, time.Now()) <= maxCurrentLag
 		}
 		running.fillObstacle(entry)
@@ -181,11 +181,27 @@ func (h *Host) FillReport(report *topologypb.NodeReport) {
 	}
 }
 
+func (p *partition) fillLoad(report *topologypb.IndexPartitionReport, summary *partitionSummary) {
+	keys, config := summary.distribution, &p.host.config
+	report.ObjectCount, report.StateBytes, report.EvenGrowthPerSecond = summary.objectCount, summary.stateBytes, keys.evenGrowthPerSecond
+	report.SplitKey, report.SplitFraction = keys.middle.GetKey(), keys.middle.GetLowerFraction()
+	addedCount, duration := p.growth.measureGrowth(summary.objectCount, growthWindow)
+	if report.AddedObjectCount = addedCount; duration < growthWindow {
+		report.AddedObjectCount = summary.objectCount // The growth is not known yet.
+	}
+	searchTime, duration := p.searchTime.measureGrowth(uint64(config.Catalog.GetSearchTime(p.id)), searchLoadWindow)
+	report.SearchLoad = float32(float64(searchTime) / float64(max(duration, searchLoadWindow)))
+	maxObjectCount := config.View.GetState().Map.Settings.GetMaxIndexPartitionObjects()
+	if report.SearchLoad >= minReportedSearchLoad || keys.evenGrowthPerSecond*maxReportedGrowthSeconds > maxObjectCount {
+		report.SplitPoints = keys.points
+	}
+}
+
 // partitionSummary is what heartbeats and metrics read, without a lock.
 type partitionSummary struct {
-	objectCount uint64
-	stateBytes  int64
-	split       splitPoint
+	objectCount  uint64
+	stateBytes   int64
+	distribution keyDistribution
 	// textThrough is 0 without a text generation, and never above the path generation's version.
 	textThrough uint64
 	// settledThrough is at least textThrough. The text at it lacks only deferred documents.
@@ -196,7 +212,7 @@ func (l *lineage) publishSummaryLocked() {
 	if set := l.tracker.GetNewestCheckpoint().Bindings; set != nil && l.isServing {
 		textThrough := l.published[generation.KindText].through
 		l.partition.summary.Store(&partitionSummary{
-			objectCount: set.GetCount(), stateBytes: l.tracker.GetMemoryBytes() + set.GetTreeBytes(), split: l.split,
+			objectCount: set.GetCount(), stateBytes: l.tracker.GetMemoryBytes() + set.GetTreeBytes(), distribution: l.distribution,
 			textThrough: textThrough, settledThrough: max(textThrough, l.settledThrough),
 		})
 	}

@@ -2,6 +2,7 @@ package builder
 
 import (
 	"fmt"
+	"math"
 	"testing"
 	"time"
 
@@ -33,7 +34,7 @@ func TestFindSplitPoint(t *testing.T) {
 				loader.Add(bindings.Binding{Key: fmt.Sprintf("%s%03d", entry.prefix, number), Version: 1})
 			}
 		}
-		if actual := findSplitPoint(loader.Finish()).key; actual != testCase.expected {
+		if actual := string(findMiddlePoint(loader.Finish()).GetKey()); actual != testCase.expected {
 			t.Errorf("%v splits at %q, expected %q", testCase.directories, actual, testCase.expected)
 		}
 	}
@@ -85,9 +86,49 @@ func TestProgressEstimatesRemainingTime(t *testing.T) {
 }
 
 func TestPageLimitYieldsToTheRestOfTheNode(t *testing.T) {
-	for _, test := range []struct{ usedBytes, freeBytes, expected int64 }{{100, 400, 300}, {300, 400, 400}, {300, -50, 250}, {300, -280, 100}} {
-		if actual := computePageLimit(800, test.usedBytes, test.freeBytes); actual != test.expected {
+	for _, test := range []struct{ usedBytes, freeBytes, expected int64 }{{100, 600, 300}, {500, 600, 600}, {400, 150, 350}, {400, -100, 150}} {
+		if actual := computePageLimit(1200, test.usedBytes, test.freeBytes); actual != test.expected {
 			t.Errorf("%+v: the limit is %d", test, actual)
+		}
+	}
+}
+
+func loadFolders(folderCount, firstFile, endFile int) *bindings.Set {
+	loader := bindings.NewLoader(nil, 1)
+	for folder := range folderCount {
+		for file := firstFile; file < endFile; file++ {
+			loader.Add(bindings.Binding{Key: fmt.Sprintf("tenant/%03d/%03d", folder, file), Version: 1})
+		}
+	}
+	return loader.Finish()
+}
+
+func TestSplitPointsAscendAndDivideEvenly(t *testing.T) {
+	for _, shape := range [][2]int{{1, 32}, {1, 63}, {3, 33}, {7, 100}, {200, 7}} {
+		set, previous := loadFolders(shape[0], 0, shape[1]), ""
+		points := findSplitPoints(set)
+		if len(points) != maxPartCount-1 {
+			t.Fatalf("%v has %d points", shape, len(points))
+		}
+		for index, point := range points {
+			fraction := float32(set.CountKeysBelow(string(point.Key))) / float32(set.GetCount())
+			if string(point.Key) <= previous || fraction != point.LowerFraction || math.Abs(float64(fraction)*maxPartCount-float64(index+1)) > 1 {
+				t.Errorf("%v: point %d is %v after %q, and has the fraction %f", shape, index, point, previous, fraction)
+			}
+			previous = string(point.Key)
+		}
+	}
+}
+
+func TestOnlyGrowthThatASplitWouldSpreadIsEven(t *testing.T) {
+	earlier := loadFolders(10, 0, 100)
+	sample := keySample{commitTime: time.Unix(0, 0), keyCount: earlier.GetCount(), medianKey: earlier.FindKeyByRank(earlier.GetCount() / 2)}
+	for name, test := range map[string]struct {
+		later    *bindings.Set
+		expected uint64
+	}{"spread": {loadFolders(10, 0, 300), 500}, "appended": {loadFolders(30, 0, 100), 0}, "deleted": {loadFolders(10, 0, 50), 0}} {
+		if actual := sample.measureEvenGrowth(test.later, time.Unix(4, 0)); actual != test.expected {
+			t.Errorf("%s: the growth is %d keys per second, expected %d", name, actual, test.expected)
 		}
 	}
 }

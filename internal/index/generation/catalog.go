@@ -15,6 +15,8 @@ type Catalog struct {
 	// histories hold entries in order of publication, after the restored ones, and are never empty. A
 	// generation precedes the partial ones of later versions.
 	histories map[historyKey][]*entry
+	// searchTimes has the sums of AddSearchTime by partition.
+	searchTimes map[uint64]time.Duration
 	// published is closed and replaced by each Publish and by Close.
 	published    chan struct{}
 	onCorruption func(partitionID uint64, err error)
@@ -51,7 +53,7 @@ func (s Selector) getHistoryKey() historyKey { return historyKey{s.PartitionID, 
 // NewCatalog returns an empty Catalog.
 func NewCatalog() *Catalog {
 	return &Catalog{
-		histories: map[historyKey][]*entry{}, published: make(chan struct{}), leaseDuration: LeaseDuration,
+		histories: map[historyKey][]*entry{}, searchTimes: map[uint64]time.Duration{}, published: make(chan struct{}), leaseDuration: LeaseDuration,
 		retainedByteLimit: min(heapsize.GetMemoryLimit()/retainedMemoryDivisor, defaultRetainedByteLimit),
 		restoreSlots:      make(chan struct{}, maxConcurrentRestores),
 	}
@@ -129,12 +131,29 @@ func (c *Catalog) Publish(partitionID uint64, kind Kind, g *Generation) {
 // Withdraw releases every generation of the partition, leased ones too.
 func (c *Catalog) Withdraw(partitionID uint64) {
 	c.updateEntries(func() (removed []*entry) {
+		delete(c.searchTimes, partitionID)
 		for kind := range kindCount {
 			removed = append(removed, c.histories[historyKey{partitionID, kind}]...)
 			delete(c.histories, historyKey{partitionID, kind})
 		}
 		return removed
 	})
+}
+
+// AddSearchTime records that an evaluation in the partition took as much as duration of all processors that searches may use.
+func (c *Catalog) AddSearchTime(selector Selector, duration time.Duration) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.histories[selector.getHistoryKey()] != nil {
+		c.searchTimes[selector.PartitionID] += duration
+	}
+}
+
+// GetSearchTime returns the sum of AddSearchTime since the partition was last withdrawn.
+func (c *Catalog) GetSearchTime(partitionID uint64) time.Duration {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return c.searchTimes[partitionID]
 }
 
 // SetOnCorruption sets the function that ReportCorruption calls.

@@ -5,8 +5,6 @@ import (
 	"errors"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/processor"
 	"github.com/palisade-docs/quire/internal/index/attributes"
@@ -86,7 +84,11 @@ func (s *server) prepareView(selector generation.Selector, g *generation.Generat
 }
 
 func (s *server) runEvaluation(ctx context.Context, selector generation.Selector, g *generation.Generation, e *evaluation) (err error) {
-	defer prometheus.NewTimer(s.evaluationSeconds.WithLabelValues(selector.Kind.String())).ObserveDuration()
+	defer func(startTime time.Time) {
+		duration := time.Since(startTime)
+		s.evaluationSeconds.WithLabelValues(selector.Kind.String()).Observe(duration.Seconds())
+		s.catalog.AddSearchTime(selector, duration*time.Duration(e.workerCount)/time.Duration(getScanProcessorCount()))
+	}(time.Now())
 	ctx, cancel := context.WithTimeout(ctx, evaluationTimeout)
 	defer cancel()
 	s.prepareView(selector, g, e)

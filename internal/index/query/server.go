@@ -86,6 +86,11 @@ func newServer(registerer prometheus.Registerer, catalog *generation.Catalog) *s
 
 func getWorkerCount() int64 { return int64(max(runtime.GOMAXPROCS(0)/coresPerWorker, minWorkerCount)) }
 
+// getScanProcessorCount returns how many scans can run at once. A processor.Pool has half of the processors.
+func getScanProcessorCount() int64 {
+	return min(getWorkerCount(), int64(max(1, runtime.GOMAXPROCS(0)/2)))
+}
+
 func (s *server) handleRequest(ctx context.Context, request *querypb.PartitionRequest) (_ *querypb.PartitionResponse, err error) {
 	defer recoverPanic(&err)
 	flow := getRequestFlow(request)

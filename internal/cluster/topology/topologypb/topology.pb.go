@@ -26,11 +26,11 @@ type IndexObstacle int32
 
 const (
 	IndexObstacle_INDEX_OBSTACLE_UNSPECIFIED IndexObstacle = 0
-	// The partition is evicted.
+	// The node has no memory for the records of further pages.
 	IndexObstacle_INDEX_OBSTACLE_MEMORY IndexObstacle = 1
 	// A task of the builder has panicked.
 	IndexObstacle_INDEX_OBSTACLE_DEFECT IndexObstacle = 2
-	// The builder waits for a persist.
+	// The builder waits for a write of its files.
 	IndexObstacle_INDEX_OBSTACLE_DISK IndexObstacle = 3
 	// The builder fails to read the journals or a snapshot.
 	IndexObstacle_INDEX_OBSTACLE_SHARDS IndexObstacle = 4
@@ -2337,9 +2337,11 @@ type IndexPartition struct {
 	InheritedObjectCount uint64 `protobuf:"varint,5,opt,name=inherited_object_count,json=inheritedObjectCount,proto3" json:"inherited_object_count,omitempty"`
 	// The partitions that this one replaces, in key order, with only id, range and builder. Together they
 	// cover its range. They keep following and answer its queries until its builder has caught up.
-	Predecessors  []*IndexPartition `protobuf:"bytes,6,rep,name=predecessors,proto3" json:"predecessors,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Predecessors []*IndexPartition `protobuf:"bytes,6,rep,name=predecessors,proto3" json:"predecessors,omitempty"`
+	// While the partition has predecessors, its builder reads the store instead of their files. Set from cluster version 7.
+	IsBuiltFromStore bool `protobuf:"varint,7,opt,name=is_built_from_store,json=isBuiltFromStore,proto3" json:"is_built_from_store,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *IndexPartition) Reset() {
@@ -2412,6 +2414,13 @@ func (x *IndexPartition) GetPredecessors() []*IndexPartition {
 		return x.Predecessors
 	}
 	return nil
+}
+
+func (x *IndexPartition) GetIsBuiltFromStore() bool {
+	if x != nil {
+		return x.IsBuiltFromStore
+	}
+	return false
 }
 
 // Pin keeps the versions from `version` onward readable in a key range. The id, the expiry and the
@@ -3543,12 +3552,17 @@ type IndexPartitionReport struct {
 	AddedObjectCount uint64 `protobuf:"varint,5,opt,name=added_object_count,json=addedObjectCount,proto3" json:"added_object_count,omitempty"`
 	// The fraction of the objects that lie below split_key. 0 means half.
 	SplitFraction float32 `protobuf:"fixed32,6,opt,name=split_fraction,json=splitFraction,proto3" json:"split_fraction,omitempty"`
-	// The memory of the keys and the content table. With INDEX_OBSTACLE_MEMORY it is the memory at the eviction,
-	// or 0 if that is unknown, and split_key and split_fraction divide that memory.
+	// The size of the keys and the content table, in memory or paged out.
 	StateBytes int64         `protobuf:"varint,7,opt,name=state_bytes,json=stateBytes,proto3" json:"state_bytes,omitempty"`
 	Obstacle   IndexObstacle `protobuf:"varint,8,opt,name=obstacle,proto3,enum=quire.internal.topology.IndexObstacle" json:"obstacle,omitempty"`
 	// How long the obstacle has lasted.
-	ObstacleMs    uint64 `protobuf:"varint,9,opt,name=obstacle_ms,json=obstacleMs,proto3" json:"obstacle_ms,omitempty"`
+	ObstacleMs uint64 `protobuf:"varint,9,opt,name=obstacle_ms,json=obstacleMs,proto3" json:"obstacle_ms,omitempty"`
+	// The objects per second that recent commits have added, as far as they are spread like the existing ones.
+	EvenGrowthPerSecond uint64 `protobuf:"varint,10,opt,name=even_growth_per_second,json=evenGrowthPerSecond,proto3" json:"even_growth_per_second,omitempty"`
+	// The recent processor time of the partition's searches, as a fraction of what the node allows for all scans.
+	SearchLoad float32 `protobuf:"fixed32,11,opt,name=search_load,json=searchLoad,proto3" json:"search_load,omitempty"`
+	// Ascending points for a split into many parts. Empty unless one of the two fields above is high.
+	SplitPoints   []*IndexSplitPoint `protobuf:"bytes,12,rep,name=split_points,json=splitPoints,proto3" json:"split_points,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3646,6 +3660,80 @@ func (x *IndexPartitionReport) GetObstacleMs() uint64 {
 	return 0
 }
 
+func (x *IndexPartitionReport) GetEvenGrowthPerSecond() uint64 {
+	if x != nil {
+		return x.EvenGrowthPerSecond
+	}
+	return 0
+}
+
+func (x *IndexPartitionReport) GetSearchLoad() float32 {
+	if x != nil {
+		return x.SearchLoad
+	}
+	return 0
+}
+
+func (x *IndexPartitionReport) GetSplitPoints() []*IndexSplitPoint {
+	if x != nil {
+		return x.SplitPoints
+	}
+	return nil
+}
+
+type IndexSplitPoint struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// The fraction of the partition's objects that lie below key.
+	LowerFraction float32 `protobuf:"fixed32,2,opt,name=lower_fraction,json=lowerFraction,proto3" json:"lower_fraction,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *IndexSplitPoint) Reset() {
+	*x = IndexSplitPoint{}
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *IndexSplitPoint) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*IndexSplitPoint) ProtoMessage() {}
+
+func (x *IndexSplitPoint) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use IndexSplitPoint.ProtoReflect.Descriptor instead.
+func (*IndexSplitPoint) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *IndexSplitPoint) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *IndexSplitPoint) GetLowerFraction() float32 {
+	if x != nil {
+		return x.LowerFraction
+	}
+	return 0
+}
+
 type GroupEpoch struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	GroupId       uint64                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
@@ -3656,7 +3744,7 @@ type GroupEpoch struct {
 
 func (x *GroupEpoch) Reset() {
 	*x = GroupEpoch{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[30]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3668,7 +3756,7 @@ func (x *GroupEpoch) String() string {
 func (*GroupEpoch) ProtoMessage() {}
 
 func (x *GroupEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[30]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3681,7 +3769,7 @@ func (x *GroupEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupEpoch.ProtoReflect.Descriptor instead.
 func (*GroupEpoch) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{30}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *GroupEpoch) GetGroupId() uint64 {
@@ -3711,7 +3799,7 @@ type ShardReports struct {
 
 func (x *ShardReports) Reset() {
 	*x = ShardReports{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[31]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3723,7 +3811,7 @@ func (x *ShardReports) String() string {
 func (*ShardReports) ProtoMessage() {}
 
 func (x *ShardReports) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[31]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3736,7 +3824,7 @@ func (x *ShardReports) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReports.ProtoReflect.Descriptor instead.
 func (*ShardReports) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{31}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ShardReports) GetReports() []*ShardReport {
@@ -3779,7 +3867,7 @@ type ShardReport struct {
 
 func (x *ShardReport) Reset() {
 	*x = ShardReport{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[32]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3791,7 +3879,7 @@ func (x *ShardReport) String() string {
 func (*ShardReport) ProtoMessage() {}
 
 func (x *ShardReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[32]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3804,7 +3892,7 @@ func (x *ShardReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReport.ProtoReflect.Descriptor instead.
 func (*ShardReport) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{32}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ShardReport) GetId() uint64 {
@@ -3832,7 +3920,7 @@ type StripeReport struct {
 
 func (x *StripeReport) Reset() {
 	*x = StripeReport{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[33]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3844,7 +3932,7 @@ func (x *StripeReport) String() string {
 func (*StripeReport) ProtoMessage() {}
 
 func (x *StripeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[33]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3857,7 +3945,7 @@ func (x *StripeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StripeReport.ProtoReflect.Descriptor instead.
 func (*StripeReport) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{33}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *StripeReport) GetStart() []byte {
@@ -3884,7 +3972,7 @@ type StripePiece struct {
 
 func (x *StripePiece) Reset() {
 	*x = StripePiece{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[34]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3896,7 +3984,7 @@ func (x *StripePiece) String() string {
 func (*StripePiece) ProtoMessage() {}
 
 func (x *StripePiece) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[34]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3909,7 +3997,7 @@ func (x *StripePiece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StripePiece.ProtoReflect.Descriptor instead.
 func (*StripePiece) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{34}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *StripePiece) GetEnd() []byte {
@@ -4146,14 +4234,15 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\vUploadCheck\x12\x1f\n" +
 	"\vlease_epoch\x18\x01 \x01(\x04R\n" +
 	"leaseEpoch\x12\x19\n" +
-	"\bstart_ms\x18\x02 \x01(\x04R\astartMs\"\x90\x02\n" +
+	"\bstart_ms\x18\x02 \x01(\x04R\astartMs\"\xbf\x02\n" +
 	"\x0eIndexPartition\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x127\n" +
 	"\x05range\x18\x02 \x01(\v2!.quire.internal.topology.KeyRangeR\x05range\x12\x18\n" +
 	"\abuilder\x18\x03 \x01(\x04R\abuilder\x12\x18\n" +
 	"\astandby\x18\x04 \x01(\x04R\astandby\x124\n" +
 	"\x16inherited_object_count\x18\x05 \x01(\x04R\x14inheritedObjectCount\x12K\n" +
-	"\fpredecessors\x18\x06 \x03(\v2'.quire.internal.topology.IndexPartitionR\fpredecessors\"\xc3\x01\n" +
+	"\fpredecessors\x18\x06 \x03(\v2'.quire.internal.topology.IndexPartitionR\fpredecessors\x12-\n" +
+	"\x13is_built_from_store\x18\a \x01(\bR\x10isBuiltFromStore\"\xc3\x01\n" +
 	"\x03Pin\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x127\n" +
@@ -4282,7 +4371,7 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\tRoundTrip\x12\x19\n" +
 	"\bvoter_id\x18\x01 \x01(\x04R\avoterId\x12\x1d\n" +
 	"\n" +
-	"minimum_ms\x18\x02 \x01(\x02R\tminimumMs\"\xe0\x02\n" +
+	"minimum_ms\x18\x02 \x01(\x02R\tminimumMs\"\x83\x04\n" +
 	"\x14IndexPartitionReport\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12!\n" +
 	"\fobject_count\x18\x02 \x01(\x04R\vobjectCount\x12\x1b\n" +
@@ -4295,7 +4384,15 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"stateBytes\x12B\n" +
 	"\bobstacle\x18\b \x01(\x0e2&.quire.internal.topology.IndexObstacleR\bobstacle\x12\x1f\n" +
 	"\vobstacle_ms\x18\t \x01(\x04R\n" +
-	"obstacleMs\"=\n" +
+	"obstacleMs\x123\n" +
+	"\x16even_growth_per_second\x18\n" +
+	" \x01(\x04R\x13evenGrowthPerSecond\x12\x1f\n" +
+	"\vsearch_load\x18\v \x01(\x02R\n" +
+	"searchLoad\x12K\n" +
+	"\fsplit_points\x18\f \x03(\v2(.quire.internal.topology.IndexSplitPointR\vsplitPoints\"J\n" +
+	"\x0fIndexSplitPoint\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x12%\n" +
+	"\x0elower_fraction\x18\x02 \x01(\x02R\rlowerFraction\"=\n" +
 	"\n" +
 	"GroupEpoch\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x04R\agroupId\x12\x14\n" +
@@ -4338,7 +4435,7 @@ func file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP() []by
 }
 
 var file_internal_cluster_topology_topologypb_topology_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_cluster_topology_topologypb_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_internal_cluster_topology_topologypb_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
 var file_internal_cluster_topology_topologypb_topology_proto_goTypes = []any{
 	(IndexObstacle)(0),           // 0: quire.internal.topology.IndexObstacle
 	(AccessToken_State)(0),       // 1: quire.internal.topology.AccessToken.State
@@ -4372,12 +4469,13 @@ var file_internal_cluster_topology_topologypb_topology_proto_goTypes = []any{
 	(*NodeSignals)(nil),          // 29: quire.internal.topology.NodeSignals
 	(*RoundTrip)(nil),            // 30: quire.internal.topology.RoundTrip
 	(*IndexPartitionReport)(nil), // 31: quire.internal.topology.IndexPartitionReport
-	(*GroupEpoch)(nil),           // 32: quire.internal.topology.GroupEpoch
-	(*ShardReports)(nil),         // 33: quire.internal.topology.ShardReports
-	(*ShardReport)(nil),          // 34: quire.internal.topology.ShardReport
-	(*StripeReport)(nil),         // 35: quire.internal.topology.StripeReport
-	(*StripePiece)(nil),          // 36: quire.internal.topology.StripePiece
-	nil,                          // 37: quire.internal.topology.NodeReport.GroupBytesEntry
+	(*IndexSplitPoint)(nil),      // 32: quire.internal.topology.IndexSplitPoint
+	(*GroupEpoch)(nil),           // 33: quire.internal.topology.GroupEpoch
+	(*ShardReports)(nil),         // 34: quire.internal.topology.ShardReports
+	(*ShardReport)(nil),          // 35: quire.internal.topology.ShardReport
+	(*StripeReport)(nil),         // 36: quire.internal.topology.StripeReport
+	(*StripePiece)(nil),          // 37: quire.internal.topology.StripePiece
+	nil,                          // 38: quire.internal.topology.NodeReport.GroupBytesEntry
 }
 var file_internal_cluster_topology_topologypb_topology_proto_depIdxs = []int32{
 	17, // 0: quire.internal.topology.ClusterMap.settings:type_name -> quire.internal.topology.Settings
@@ -4411,27 +4509,28 @@ var file_internal_cluster_topology_topologypb_topology_proto_depIdxs = []int32{
 	24, // 28: quire.internal.topology.Watermarks.holds:type_name -> quire.internal.topology.Pin
 	5,  // 29: quire.internal.topology.Watermarks.term_ends:type_name -> quire.internal.topology.TermEnd
 	2,  // 30: quire.internal.topology.NodeReport.held_ranges:type_name -> quire.internal.topology.KeyRange
-	32, // 31: quire.internal.topology.NodeReport.copied_groups:type_name -> quire.internal.topology.GroupEpoch
-	32, // 32: quire.internal.topology.NodeReport.empty_groups:type_name -> quire.internal.topology.GroupEpoch
-	32, // 33: quire.internal.topology.NodeReport.handed_off_groups:type_name -> quire.internal.topology.GroupEpoch
-	32, // 34: quire.internal.topology.NodeReport.audited_groups:type_name -> quire.internal.topology.GroupEpoch
-	33, // 35: quire.internal.topology.NodeReport.shards:type_name -> quire.internal.topology.ShardReports
+	33, // 31: quire.internal.topology.NodeReport.copied_groups:type_name -> quire.internal.topology.GroupEpoch
+	33, // 32: quire.internal.topology.NodeReport.empty_groups:type_name -> quire.internal.topology.GroupEpoch
+	33, // 33: quire.internal.topology.NodeReport.handed_off_groups:type_name -> quire.internal.topology.GroupEpoch
+	33, // 34: quire.internal.topology.NodeReport.audited_groups:type_name -> quire.internal.topology.GroupEpoch
+	34, // 35: quire.internal.topology.NodeReport.shards:type_name -> quire.internal.topology.ShardReports
 	31, // 36: quire.internal.topology.NodeReport.index_partitions:type_name -> quire.internal.topology.IndexPartitionReport
 	29, // 37: quire.internal.topology.NodeReport.signals:type_name -> quire.internal.topology.NodeSignals
 	2,  // 38: quire.internal.topology.NodeReport.journal_gap_ranges:type_name -> quire.internal.topology.KeyRange
 	2,  // 39: quire.internal.topology.NodeReport.lacking_ranges:type_name -> quire.internal.topology.KeyRange
 	2,  // 40: quire.internal.topology.NodeReport.unreadable_ranges:type_name -> quire.internal.topology.KeyRange
-	37, // 41: quire.internal.topology.NodeReport.group_bytes:type_name -> quire.internal.topology.NodeReport.GroupBytesEntry
+	38, // 41: quire.internal.topology.NodeReport.group_bytes:type_name -> quire.internal.topology.NodeReport.GroupBytesEntry
 	30, // 42: quire.internal.topology.NodeSignals.round_trips:type_name -> quire.internal.topology.RoundTrip
 	0,  // 43: quire.internal.topology.IndexPartitionReport.obstacle:type_name -> quire.internal.topology.IndexObstacle
-	34, // 44: quire.internal.topology.ShardReports.reports:type_name -> quire.internal.topology.ShardReport
-	35, // 45: quire.internal.topology.ShardReports.stripes:type_name -> quire.internal.topology.StripeReport
-	36, // 46: quire.internal.topology.StripeReport.pieces:type_name -> quire.internal.topology.StripePiece
-	47, // [47:47] is the sub-list for method output_type
-	47, // [47:47] is the sub-list for method input_type
-	47, // [47:47] is the sub-list for extension type_name
-	47, // [47:47] is the sub-list for extension extendee
-	0,  // [0:47] is the sub-list for field type_name
+	32, // 44: quire.internal.topology.IndexPartitionReport.split_points:type_name -> quire.internal.topology.IndexSplitPoint
+	35, // 45: quire.internal.topology.ShardReports.reports:type_name -> quire.internal.topology.ShardReport
+	36, // 46: quire.internal.topology.ShardReports.stripes:type_name -> quire.internal.topology.StripeReport
+	37, // 47: quire.internal.topology.StripeReport.pieces:type_name -> quire.internal.topology.StripePiece
+	48, // [48:48] is the sub-list for method output_type
+	48, // [48:48] is the sub-list for method input_type
+	48, // [48:48] is the sub-list for extension type_name
+	48, // [48:48] is the sub-list for extension extendee
+	0,  // [0:48] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_topology_topologypb_topology_proto_init() }
@@ -4453,7 +4552,7 @@ func file_internal_cluster_topology_topologypb_topology_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_topology_topologypb_topology_proto_rawDesc), len(file_internal_cluster_topology_topologypb_topology_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   36,
+			NumMessages:   37,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
