@@ -255,8 +255,10 @@ func Decode(cache *paging.Cache, encoded []byte, maxKeptCount int, isKept func(d
 	}
 	table := New(cache)
 	table.resize(min(len(encoded)/encodedEntryBytes, maxKeptCount))
-	for encoded = encoded[1:]; len(encoded) > 0; encoded = encoded[encodedEntryBytes:] {
-		entry := Entry{Content: ContentID(encoded), Document: binary.LittleEndian.Uint32(encoded[len(ContentID{}):])}
+	encoded = encoded[1:]
+	for _, index := range table.sortByHomePage(encoded) {
+		fields := encoded[int(index)*encodedEntryBytes:]
+		entry := Entry{Content: ContentID(fields), Document: binary.LittleEndian.Uint32(fields[len(ContentID{}):])}
 		if entry.Document == 0 || table.FindEntry(entry.Content).Document != 0 {
 			return nil, fmt.Errorf("content %x has document 0 or occurs twice: %w", entry.Content, codec.ErrMalformed)
 		}
@@ -265,4 +267,24 @@ func Decode(cache *paging.Cache, encoded []byte, maxKeptCount int, isKept func(d
 		}
 	}
 	return table, nil
+}
+
+// sortByHomePage returns the indexes of the encoded entries in an order in which their insertion writes each page once.
+func (t *Table) sortByHomePage(encoded []byte) []uint32 {
+	indexes, offsets := make([]uint32, len(encoded)/encodedEntryBytes), make([]int, len(t.pages)+1)
+	getPageIndex := func(index int) int {
+		return t.getHomeIndex(ContentID(encoded[index*encodedEntryBytes:])) / pageSlotCount
+	}
+	for index := range indexes {
+		offsets[getPageIndex(index)+1]++
+	}
+	for pageIndex := range t.pages {
+		offsets[pageIndex+1] += offsets[pageIndex]
+	}
+	for index := range indexes {
+		offset := &offsets[getPageIndex(index)]
+		indexes[*offset] = uint32(index)
+		*offset++
+	}
+	return indexes
 }

@@ -61,6 +61,21 @@ func TestTableMatchesMap(t *testing.T) {
 	})
 }
 
+func TestDecodeReadsFewPagesOfATableThatExceedsItsCache(t *testing.T) {
+	const entryCount = 20_000
+	original, cache := New(nil), pagingtest.NewCache(256<<10)
+	for document := range uint32(entryCount) {
+		original.PutEntry(Entry{Content: newContentID(document + 1), Document: document + 1})
+	}
+	decoded, err := Decode(cache, original.AppendEncoding(nil), entryCount, keepAll)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if statistics := cache.GetStatistics(); decoded.GetCount() != entryCount || statistics.WriteCount == 0 || statistics.ReadCount > entryCount/100 {
+		t.Errorf("the table has %d entries, and its cache the statistics %+v; expected %d entries, writes and few reads", decoded.GetCount(), statistics, entryCount)
+	}
+}
+
 func TestContentTypeIsPartOfContentID(t *testing.T) {
 	if ComputeContentID(&object.Descriptor{ContentType: "text/plain"}) == ComputeContentID(&object.Descriptor{ContentType: "text/plain; charset=utf-16"}) {
 		t.Error("bodies with different charsets have one content id")
