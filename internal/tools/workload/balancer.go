@@ -13,7 +13,7 @@ import (
 type balancer struct {
 	layout *layout
 	// folders is indexed by folder and tenants by tenant. Only owned, active ones are in a heap.
-	folders []balance
+	folders []*balance
 	tenants []tenantBalancer
 	// tenantHeap's mutex also guards each tenantBalancer.balance.
 	tenantHeap balanceHeap
@@ -35,14 +35,14 @@ type balance struct {
 }
 
 func newBalancer(layout *layout, activeFolders []int, getFileCount func(folder int) int) *balancer {
-	b := &balancer{layout: layout, folders: make([]balance, len(layout.folders)), tenants: make([]tenantBalancer, layout.tenantCount)}
+	b := &balancer{layout: layout, folders: make([]*balance, len(layout.folders)), tenants: make([]tenantBalancer, layout.tenantCount)}
 	for _, folder := range activeFolders {
 		target := int64(layout.folders[folder].targetSize)
-		b.folders[folder] = balance{id: int32(folder), surplus: int64(getFileCount(folder)) - target, scale: target}
+		b.folders[folder] = &balance{id: int32(folder), surplus: int64(getFileCount(folder)) - target, scale: target}
 		tenant := &b.tenants[layout.folders[folder].tenant]
 		tenant.balance.surplus += b.folders[folder].surplus
 		tenant.folders = append(tenant.folders, folder)
-		heap.Push(&tenant.folderHeap, &b.folders[folder])
+		heap.Push(&tenant.folderHeap, b.folders[folder])
 	}
 	for index := range b.tenants {
 		if tenant := &b.tenants[index]; tenant.folderHeap.Len() > 0 {
@@ -70,7 +70,7 @@ func (b *balancer) finishMove(source, destination int, isCommitted bool) {
 		folder = source
 	}
 	tenant := &b.tenants[b.layout.folders[folder].tenant]
-	tenant.folderHeap.addFiles(&b.folders[folder], -movesPerTransaction)
+	tenant.folderHeap.addFiles(b.folders[folder], -movesPerTransaction)
 	if b.layout.folders[source].tenant != b.layout.folders[destination].tenant {
 		b.tenantHeap.addFiles(&tenant.balance, -movesPerTransaction)
 	}
@@ -79,7 +79,7 @@ func (b *balancer) finishMove(source, destination int, isCommitted bool) {
 // correctSize adds fileCountDelta to folder and to its tenant.
 func (b *balancer) correctSize(folder, fileCountDelta int) {
 	tenant := &b.tenants[b.layout.folders[folder].tenant]
-	tenant.folderHeap.addFiles(&b.folders[folder], fileCountDelta)
+	tenant.folderHeap.addFiles(b.folders[folder], fileCountDelta)
 	b.tenantHeap.addFiles(&tenant.balance, fileCountDelta)
 }
 

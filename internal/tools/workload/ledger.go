@@ -18,7 +18,8 @@ const resolveConcurrency = 64
 // ledger is the state that the acknowledged commits imply. Its updates commute, so the order in
 // which acknowledgements arrive does not matter.
 type ledger struct {
-	folders []folderRecord
+	// folders has nil for those that this part never uses.
+	folders []*folderRecord
 
 	mutex           sync.Mutex
 	unknownOutcomes []unknownOutcome
@@ -64,8 +65,14 @@ type unknownOutcome struct {
 	settle settleFunc
 }
 
-func newLedger(folderCount int) *ledger {
-	return &ledger{folders: make([]folderRecord, folderCount)}
+func newLedger(layout *layout) *ledger {
+	l := &ledger{folders: make([]*folderRecord, len(layout.folders))}
+	for index, folder := range layout.folders {
+		if folder.prefix != "" {
+			l.folders[index] = &folderRecord{}
+		}
+	}
+	return l
 }
 
 func (l *ledger) hashFile(name string, checksum uint64) uint64 {
@@ -89,7 +96,7 @@ func (l *ledger) summarizeFolder(contents FolderContents) (folderSummary, error)
 }
 
 func (l *ledger) getFileCount(folder int) int {
-	record := &l.folders[folder]
+	record := l.folders[folder]
 	record.mutex.Lock()
 	defer record.mutex.Unlock()
 	return record.expected.fileCount + record.sizeCorrection
@@ -97,7 +104,7 @@ func (l *ledger) getFileCount(folder int) int {
 
 // assumeSizeChange makes the size of folder an estimate, which later listings correct.
 func (l *ledger) assumeSizeChange(folder, fileCountDelta int) {
-	record := &l.folders[folder]
+	record := l.folders[folder]
 	record.mutex.Lock()
 	defer record.mutex.Unlock()
 	record.sizeCorrection, record.isSizeEstimated = record.sizeCorrection+fileCountDelta, true
@@ -105,7 +112,7 @@ func (l *ledger) assumeSizeChange(folder, fileCountDelta int) {
 
 // correctSize replaces the size of folder by listedCount if it is an estimate, and returns the change.
 func (l *ledger) correctSize(folder, listedCount int) (fileCountDelta int) {
-	record := &l.folders[folder]
+	record := l.folders[folder]
 	record.mutex.Lock()
 	defer record.mutex.Unlock()
 	if record.isSizeEstimated {
@@ -118,7 +125,7 @@ func (l *ledger) correctSize(folder, listedCount int) (fileCountDelta int) {
 // isUnchangedSince reports whether no write to folder can have committed after version, given
 // that the caller itself has ownWriteCount writes pending there.
 func (l *ledger) isUnchangedSince(folder int, version uint64, ownWriteCount int) bool {
-	record := &l.folders[folder]
+	record := l.folders[folder]
 	record.mutex.Lock()
 	defer record.mutex.Unlock()
 	return record.lastWriteVersion <= version && record.pendingWriteCount == ownWriteCount
@@ -126,14 +133,14 @@ func (l *ledger) isUnchangedSince(folder int, version uint64, ownWriteCount int)
 
 // beginWrite precedes each write to folder, and finishWrite follows its outcome.
 func (l *ledger) beginWrite(folder int) {
-	record := &l.folders[folder]
+	record := l.folders[folder]
 	record.mutex.Lock()
 	defer record.mutex.Unlock()
 	record.pendingWriteCount++
 }
 
 func (l *ledger) finishWrite(folder int, change folderChange, isCommitted bool, version uint64) {
-	record := &l.folders[folder]
+	record := l.folders[folder]
 	record.mutex.Lock()
 	defer record.mutex.Unlock()
 	record.pendingWriteCount--

@@ -197,7 +197,7 @@ func newRunner(ctx context.Context, backend Backend, options RunOptions) (*runne
 	r.skew = newSkewModel(options.Skew, r.layout, options.Seed)
 	r.sourceFolders.Store(new(r.skew.buildTable(0, r.getInitialRate())))
 
-	r.ledger = newLedger(len(r.layout.folders))
+	r.ledger = newLedger(r.layout)
 	r.getFileCount = r.ledger.getFileCount
 	if hasTarget(r.operations, targetReadFile) {
 		r.fileLocations = make([]atomic.Uint32, r.layout.generated.Parameters.ObjectCount)

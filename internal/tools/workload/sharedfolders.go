@@ -99,7 +99,7 @@ func runPlannedTransaction(ctx context.Context, w *worker, target int) result {
 func (r *runner) exchangeChanges(ctx context.Context) error {
 	changesByPart, err := exchangeMessages(ctx, r, "changes", func(partIndex int) (changes []exchangedChange) {
 		for index, folder := range r.layout.folders {
-			if record := &r.ledger.folders[index]; !folder.isOwned && int(folder.partIndex) == partIndex && record.expected != (folderSummary{}) {
+			if record := r.ledger.folders[index]; !folder.isOwned && int(folder.partIndex) == partIndex && record.expected != (folderSummary{}) {
 				changes = append(changes, exchangedChange{
 					Folder: index, FileCountDelta: record.expected.fileCount, DigestDelta: record.expected.digest,
 					CommitCount: record.expected.revision, ManifestRevision: record.manifestRevision, ManifestCRC: record.expected.manifestCRC,

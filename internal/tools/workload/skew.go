@@ -70,12 +70,12 @@ func (m *skewModel) buildTable(epoch int, rate float64) distribution.AliasTable 
 func (m *skewModel) getShares(epoch int, rate float64) []float64 {
 	maxShare := m.getMaxShare(rate)
 	hotTenants := m.drawHotTenants(epoch, maxShare)
-	var hotRanks, otherRanks []int
+	hotRanks, otherRanks := []int32(nil), make([]int32, 0, len(m.rankedFolders))
 	for rank, folder := range m.rankedFolders {
 		if slices.Contains(hotTenants, m.layout.folders[folder].tenant) {
-			hotRanks = append(hotRanks, rank)
+			hotRanks = append(hotRanks, int32(rank))
 		} else {
-			otherRanks = append(otherRanks, rank)
+			otherRanks = append(otherRanks, int32(rank))
 		}
 	}
 	// The cap has priority: each group passes its excess to the other.
@@ -89,7 +89,7 @@ func (m *skewModel) getShares(epoch int, rate float64) []float64 {
 
 // distributeShare divides totalShare among the ascending ranks by weight. What exceeds maxShare
 // goes to the later ranks, again by weight.
-func (m *skewModel) distributeShare(shares []float64, ranks []int, totalShare, maxShare float64) {
+func (m *skewModel) distributeShare(shares []float64, ranks []int32, totalShare, maxShare float64) {
 	// Suffix sums stay accurate for steep exponents, where subtracting from a total would not.
 	remainingWeights := make([]float64, len(ranks)+1)
 	for index, rank := range slices.Backward(ranks) {

@@ -23,7 +23,7 @@ func NewAliasTable(weights []float64) AliasTable {
 	}
 	table := make(AliasTable, len(weights))
 	scaled := make([]float64, len(weights))
-	var light, heavy []uint32
+	light, heavy := make([]uint32, 0, len(weights)), []uint32(nil)
 	for index, weight := range weights {
 		scaled[index] = weight * float64(len(weights)) / total
 		// Columns that rounding leaves unpaired keep this value.

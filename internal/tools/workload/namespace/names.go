@@ -13,11 +13,11 @@ const (
 	maxFolderDepth  = 8
 	directoryFanout = 4
 
-	// A file name is a stem, the file's id in idLength digits, and noteExtension.
+	// A file name is a stem, the file's id in minIDLength digits, and noteExtension. Above maxShortIDCount files, ids have one more digit.
 	idDigits        = "0123456789ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz"
-	idLength        = 5
+	minIDLength     = 5
+	maxShortIDCount = 62 * 62 * 62 * 62 * 62
 	noteExtension   = ".md"
-	minNameBytes    = idLength + len(noteExtension)
 	maxNameBytes    = 60
 	nonASCIIPercent = 15
 )
@@ -48,10 +48,19 @@ func (n *Namespace) GetFolderPrefix(folder int) string {
 	return string(append(prefix, '/'))
 }
 
+func (n *Namespace) getIDLength() int {
+	if n.Parameters.ObjectCount > maxShortIDCount {
+		return minIDLength + 1
+	}
+	return minIDLength
+}
+
+func (n *Namespace) getMinNameBytes() int { return n.getIDLength() + len(noteExtension) }
+
 // AppendFileName appends the name of file, which has 8 to 60 bytes.
 func (n *Namespace) AppendFileName(buffer []byte, file int) []byte {
 	sequence := n.newSequence(labelFileNames, file)
-	stemBytes := sequence.DrawBelow(maxNameBytes - minNameBytes + 1)
+	stemBytes := sequence.DrawBelow(maxNameBytes - n.getMinNameBytes() + 1)
 	start := len(buffer)
 	if sequence.DrawBelow(100) < nonASCIIPercent {
 		script := nonASCIIScripts[sequence.DrawBelow(len(nonASCIIScripts))]
@@ -69,22 +78,23 @@ func (n *Namespace) AppendFileName(buffer []byte, file int) []byte {
 	if stemBytes > 1 {
 		buffer[len(buffer)-1] = '-'
 	}
-	var id [idLength]byte
-	for index := idLength - 1; index >= 0; index-- {
+	var digits [minIDLength + 1]byte
+	id := digits[:n.getIDLength()]
+	for index := len(id) - 1; index >= 0; index-- {
 		id[index] = idDigits[file%len(idDigits)]
 		file /= len(idDigits)
 	}
-	return append(append(buffer, id[:]...), noteExtension...)
+	return append(append(buffer, id...), noteExtension...)
 }
 
 // ParseFileID returns the id in the name or key of a file, and false if there is none.
 func (n *Namespace) ParseFileID(name string) (int, bool) {
-	if len(name) < minNameBytes || !strings.HasSuffix(name, noteExtension) {
+	if len(name) < n.getMinNameBytes() || !strings.HasSuffix(name, noteExtension) {
 		return 0, false
 	}
 	file := 0
-	for index := range idLength {
-		digit := strings.IndexByte(idDigits, name[len(name)-minNameBytes+index])
+	for index := range n.getIDLength() {
+		digit := strings.IndexByte(idDigits, name[len(name)-n.getMinNameBytes()+index])
 		if digit < 0 {
 			return 0, false
 		}

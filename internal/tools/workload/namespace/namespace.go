@@ -17,7 +17,7 @@ const (
 	DefaultManifestBytes = 512
 
 	MinObjectCount   = 200
-	MaxObjectCount   = 900_000_000
+	MaxObjectCount   = 2_000_000_000
 	MaxObjectBytes   = 4 << 20
 	MinManifestBytes = 64
 	MaxManifestBytes = 1 << 20

@@ -158,7 +158,7 @@ func FuzzParseFileID(f *testing.F) {
 	f.Add(string(n.AppendFileName(nil, 999)))
 	f.Add("zzzzz.md")
 	f.Fuzz(func(t *testing.T, name string) {
-		if file, isValid := n.ParseFileID(name); isValid && !bytes.HasSuffix(n.AppendFileName(nil, file), []byte(name[len(name)-minNameBytes:])) {
+		if file, isValid := n.ParseFileID(name); isValid && !bytes.HasSuffix(n.AppendFileName(nil, file), []byte(name[len(name)-n.getMinNameBytes():])) {
 			t.Fatalf("name %q parses as file %d, whose name ends differently", name, file)
 		}
 	})
@@ -170,5 +170,17 @@ func BenchmarkAppendNote(b *testing.B) {
 	var buffer []byte
 	for file := 0; b.Loop(); file++ {
 		buffer = n.AppendNote(buffer[:0], file)
+	}
+}
+
+func TestNamesIdentifyTheFilesOfTheLargestNamespaces(t *testing.T) {
+	for _, objectCount := range []int{maxShortIDCount, maxShortIDCount + 1, MaxObjectCount} {
+		n := &Namespace{Parameters: Parameters{ObjectCount: objectCount}, Vocabulary: NewVocabulary(1)}
+		for file := objectCount - 1; file >= 0; file -= objectCount / 500 {
+			name := string(n.AppendFileName(nil, file))
+			if parsed, isValid := n.ParseFileID(name); !isValid || parsed != file || len(name) > maxNameBytes {
+				t.Fatalf("file %d of %d has the name %q, which parses as %d", file, objectCount, name, parsed)
+			}
+		}
 	}
 }
