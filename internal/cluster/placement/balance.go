@@ -47,7 +47,7 @@ func (p *planner) balanceSets(pl *pool, sets []*replicaSet) {
 	for _, m := range nodes {
 		totalLoad += pl.loads[m.index]
 	}
-	slices.SortStableFunc(nodes, func(a, b *member) int { return cmp.Compare(pl.loads[a.index], pl.loads[b.index]) })
+	slices.SortStableFunc(nodes, func(a, b *member) int { return cmp.Compare(pl.getLoad(a), pl.getLoad(b)) })
 	targets := pl.selectTargets(nodes)
 	for _, source := range slices.Backward(nodes) {
 		for isStarted := true; isStarted && pl.sourceCounts[source.index] < pl.maxSourceCount/2; {
@@ -100,12 +100,14 @@ func (p *planner) offloadNode(pl *pool, source *member, sets []*replicaSet, targ
 	var bestTarget *member
 	bestGain := 0.0
 	for _, target := range targets {
-		gap := pl.loads[source.index] - pl.loads[target.index]
+		gap := pl.getLoad(source) - pl.getLoad(target)
 		if gap <= minGap || !pl.canTakeOptionalMove(target) {
 			continue
 		}
 		for _, set := range sets {
-			if gain := set.weight * (gap - set.weight); gain > bestGain && gap > minGainFactor*set.weight && set.canReplaceMember(source, target) {
+			// A move narrows the gap by twice the step.
+			step := set.weight * (1/pl.getShare(source) + 1/pl.getShare(target)) / 2
+			if gain := set.weight * (gap - step); gain > bestGain && gap > minGainFactor*step && set.canReplaceMember(source, target) {
 				bestSet, bestTarget, bestGain = set, target, gain
 			}
 		}

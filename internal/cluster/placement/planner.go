@@ -124,6 +124,8 @@ func PlanNextMap(input Input) *topologypb.ClusterMap {
 	p.finishHandoffs()
 	p.adoptSurplusHolders()
 	sizes := p.estimateShards()
+	p.shardPool.shares = p.computeShardShares(sizes.totalBytes)
+	p.stripePool.shares = p.shardPool.shares
 	p.updateStripeLimit(sizes.totalBytes)
 	p.mergeArrivedShards(sizes)
 	p.splitShards(sizes)

@@ -46,6 +46,8 @@ type pool struct {
 	// These are by member index. loads is the weight that a node has once all moves have finished.
 	loads                      []float64
 	targetCounts, sourceCounts []int
+	// shares is nil, or the result of computeShardShares.
+	shares []float64
 	// incomingBytes, by member index, is set only for transient shards. A node takes no further one at maxIncomingBytes.
 	incomingBytes    []int64
 	maxIncomingBytes int64
@@ -193,7 +195,7 @@ func (set *replicaSet) choosePacedTarget(kept []*member, isPaced bool) (best *me
 			continue
 		}
 		rank := targetRank{
-			conflicts: set.countConflicts(m, kept), load: pl.loads[m.index], hash: hashNodeID(m.Id, set.id),
+			conflicts: set.countConflicts(m, kept), load: pl.getLoad(m), hash: hashNodeID(m.Id, set.id),
 			isDuplicate: pl.combinationCounts != nil && pl.combinationCounts[keptCombination+hashNodeID(m.Id, 0)] > 0,
 			isBusy:      !m.IsUp || len(set.members) > 0 && pl.targetCounts[m.index] >= pl.maxMoveCount,
 		}

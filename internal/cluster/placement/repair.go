@@ -112,6 +112,6 @@ func (set *replicaSet) findWorstMember(members []*member) *member {
 	return slices.MaxFunc(members, func(a, b *member) int {
 		return cmp.Or(convertBool(set.isServedBy(b))-convertBool(set.isServedBy(a)),
 			convertBool(len(set.getLackingRanges(a)) > 0)-convertBool(len(set.getLackingRanges(b)) > 0), set.countConflicts(a, members)-set.countConflicts(b, members),
-			cmp.Compare(set.pool.loads[a.index], set.pool.loads[b.index]))
+			cmp.Compare(set.pool.getLoad(a), set.pool.getLoad(b)))
 	})
 }

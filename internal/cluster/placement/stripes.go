@@ -214,7 +214,9 @@ func (p *stripePlanner) relocateStripe(source *replicaSet, pieces []*topologypb.
 	if len(pieces) == 1 {
 		return p.sendStripe(source, p.settledByID[p.finalSets[p.table[len(p.table)-1].ShardID].id], pieces[0].ByteCount)
 	}
-	isConcentrated := func(m *member) bool { return p.windowCounts[m.index] >= maxConcentration*p.shardPool.copyCount }
+	isConcentrated := func(m *member) bool {
+		return float64(p.windowCounts[m.index]) >= float64(maxConcentration*p.shardPool.copyCount)*max(1, p.shardPool.getShare(m))
+	}
 	if slices.ContainsFunc(source.members, isConcentrated) && p.relocationCount < maxRelocationCount {
 		p.relocationCount++
 		// The few nodes of a small zone are in every shard.
@@ -236,9 +238,10 @@ func (p *stripePlanner) canReceive(destination, source *replicaSet) bool {
 
 // chooseDestination returns the shard for the next stripe, which laterPieceCount pieces separate from p.following, or nil if it must wait.
 func (p *stripePlanner) chooseDestination(source *replicaSet, laterPieceCount int) (best *replicaSet) {
-	for index, byteCount := range p.nodeBytes {
-		p.nodeCosts[index] = p.getSizeCost(byteCount - p.totalNodeBytes/float64(p.storageCount))
+	for _, m := range p.members {
+		p.nodeCosts[m.index] = p.getSizeCost(p.nodeBytes[m.index] - p.shardPool.getShare(m)*p.totalNodeBytes/float64(p.storageCount))
 	}
+	p.nodeCosts[len(p.members)] = 0
 	// The shard of an adjacent stripe would undo the cut.
 	excluded, maxDistance := []*replicaSet{source}, p.getShardCount(2)
 	addNeighbor := func(neighbor stripe.Stripe, distance int) {
