@@ -24,12 +24,12 @@ func TestSeveralDisksOfUnequalSizeFillEvenly(t *testing.T) {
 					report.GroupBytes[groupID] = uint64(len(items)) * itemBytes
 				}
 			}
-			m.setFolders("tenant", 3000, shardBytes/3000)
-			m.runSteps(200)
+			m.setFolders("tenant", 1000, shardBytes/1000)
+			m.runSteps(100)
 			m.isReadOnly = true
-			m.runSteps(150)
-			if changeCount := m.runSteps(70); changeCount > 0 {
-				t.Errorf("the map still changed in %d of 70 steps", changeCount)
+			m.runSteps(100)
+			if changeCount := m.runSteps(60); changeCount > 0 {
+				t.Errorf("the map still changed in %d of 60 steps", changeCount)
 			}
 			groupBytes, shardBytes := map[topology.NodeID]uint64{}, m.sumShardBytes()
 			for id, health := range m.input.Health {

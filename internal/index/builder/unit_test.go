@@ -93,10 +93,10 @@ func TestPageLimitYieldsToTheRestOfTheNode(t *testing.T) {
 	}
 }
 
-func loadFolders(folderCount, firstFile, endFile int) *bindings.Set {
+func loadFolders(folderCount, fileCount int) *bindings.Set {
 	loader := bindings.NewLoader(nil, 1)
 	for folder := range folderCount {
-		for file := firstFile; file < endFile; file++ {
+		for file := range fileCount {
 			loader.Add(bindings.Binding{Key: fmt.Sprintf("tenant/%03d/%03d", folder, file), Version: 1})
 		}
 	}
@@ -105,7 +105,7 @@ func loadFolders(folderCount, firstFile, endFile int) *bindings.Set {
 
 func TestSplitPointsAscendAndDivideEvenly(t *testing.T) {
 	for _, shape := range [][2]int{{1, 32}, {1, 63}, {3, 33}, {7, 100}, {200, 7}} {
-		set, previous := loadFolders(shape[0], 0, shape[1]), ""
+		set, previous := loadFolders(shape[0], shape[1]), ""
 		points := findSplitPoints(set)
 		if len(points) != maxPartCount-1 {
 			t.Fatalf("%v has %d points", shape, len(points))
@@ -121,12 +121,12 @@ func TestSplitPointsAscendAndDivideEvenly(t *testing.T) {
 }
 
 func TestOnlyGrowthThatASplitWouldSpreadIsEven(t *testing.T) {
-	earlier := loadFolders(10, 0, 100)
+	earlier := loadFolders(10, 100)
 	sample := keySample{commitTime: time.Unix(0, 0), keyCount: earlier.GetCount(), medianKey: earlier.FindKeyByRank(earlier.GetCount() / 2)}
 	for name, test := range map[string]struct {
 		later    *bindings.Set
 		expected uint64
-	}{"spread": {loadFolders(10, 0, 300), 500}, "appended": {loadFolders(30, 0, 100), 0}, "deleted": {loadFolders(10, 0, 50), 0}} {
+	}{"spread": {loadFolders(10, 300), 500}, "appended": {loadFolders(30, 100), 0}, "deleted": {loadFolders(10, 50), 0}} {
 		if actual := sample.measureEvenGrowth(test.later, time.Unix(4, 0)); actual != test.expected {
 			t.Errorf("%s: the growth is %d keys per second, expected %d", name, actual, test.expected)
 		}

@@ -430,6 +430,11 @@ var defects = []defect{
 		"testing/disktest", "TestCollectionWithShardUnreachable", `until cycles have failed|were swept while`,
 	},
 	{
+		"trust_stale_index_page",
+		"index/paging/file.go", "f.cipher.Open(data[:0], encodeNonce(writeNumber), data, nil)", "data[:byteCount], nil",
+		"index/paging", "TestStalePageIsLostForGood", `LossError: false`,
+	},
+	{
 		"overstate_index_coverage",
 		"index/builder/follow.go", "if page.Through <= previous.Through {",
 		"page.Commits = page.Commits[:min(len(page.Commits), 2)]\nif page.Through <= previous.Through {",
