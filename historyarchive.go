@@ -10,11 +10,11 @@ import (
 )
 
 // ExportHistory yields the retained history through version, without bodies, as pages in the format of `quire backup`.
-// It needs a token that can read every key.
+// It needs a token that can read every key. After a later purge it fails with ErrSnapshotTooOld, unless ctx is from Snapshot.ShareWith.
 func (c *Client) ExportHistory(ctx context.Context, version Version) iter.Seq2[[]byte, error] {
 	return func(yield func([]byte, error) bool) {
 		for request := (&quirev1.ExportHistoryRequest{Version: version}); ; {
-			request.IgnoresRestore = c.ignoresRestores.Load()
+			request.IgnoresRestore, request.ReadTicket = c.ignoresRestores.Load(), api.GetReadTicket(ctx)
 			response, err := sendRequest(ctx, c, &routing.Options{HedgeDelay: routing.BulkHedgeDelay}, api.ExportHistory.Call, request)
 			if err != nil {
 				yield(nil, err)

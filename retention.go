@@ -84,6 +84,8 @@ func (c *Client) WaitForErasure(ctx context.Context, onProgress func(waitingFor 
 		case err == nil && response.ErasedTimeMs >= first.LastPurgeTimeMs:
 			return nil
 		case err == nil:
+		case convertError(err).Code == CodeUnknownEndpoint:
+			return newError(CodePreconditionFailed, "a node of release 0.6.0 or earlier has answered, which cannot confirm an erasure; upgrade every node, and wait again")
 		case ctx.Err() != nil || !errors.Is(err, ErrUnavailable) && !errors.Is(err, ErrOverloaded):
 			return err
 		default:

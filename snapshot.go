@@ -114,7 +114,7 @@ func (c *Client) openSnapshot(ctx context.Context, version Version, options []Sn
 // Version returns the version at which s reads.
 func (s *Snapshot) Version() Version { return s.template.version }
 
-// ShareWith returns a context in which SnapshotAt, ReadAt and transactions with AtSnapshot ignore the erasures and purges
+// ShareWith returns a context in which SnapshotAt, ReadAt, Watch and transactions with AtSnapshot ignore the erasures and purges
 // that s ignores. A Snapshot from that context does so for its own version, also after s is closed.
 func (s *Snapshot) ShareWith(ctx context.Context) context.Context {
 	return api.WithReadTicket(api.WithHistorySnapshot(ctx, s.template.historySnapshot), s.template.readTicket)

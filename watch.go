@@ -73,7 +73,7 @@ type Change struct {
 // over between nodes by itself. Without AfterVersion it starts when the iteration does.
 //
 // The iteration ends only with an error: that of ctx, ErrUnavailable if no node answers within
-// Config.Timeout, or ErrJournalTruncated if the next transaction may be past retention.
+// Config.Timeout, or ErrJournalTruncated if the next transaction may be past retention, or was purged before the watch began.
 func (c *Client) Watch(ctx context.Context, prefix string, options ...WatchOption) iter.Seq2[WatchEvent, error] {
 	return func(yield func(WatchEvent, error) bool) {
 		settings := applyOptions(options)
@@ -81,6 +81,7 @@ func (c *Client) Watch(ctx context.Context, prefix string, options ...WatchOptio
 		isIdle, isFirstRequest := false, true
 		template := &quirev1.WatchRequest{
 			Prefix: prefix, MaxResponseBytes: maxWatchResponseBytes, IncludesHidden: settings.includesHidden, IgnoresRestore: c.ignoresRestores.Load(),
+			ReadTicket: api.GetReadTicket(ctx),
 		}
 		for after, yielded := settings.after, Version(0); ; {
 			// The start is fixed by a request that does not wait, so that a failover cannot skip a commit.
@@ -90,6 +91,7 @@ func (c *Client) Watch(ctx context.Context, prefix string, options ...WatchOptio
 			}
 			response, err := c.pollChanges(ctx, &call, template, after, isIdle)
 			if err == nil {
+				template.ReadTicket = response.ReadTicket
 				err = c.fetchRemainingChanges(ctx, &call, template, response)
 			}
 			if err != nil {

@@ -778,5 +778,5 @@ A prefix gives the class: CI for an unreliable check, L for a loss, W for a wron
 - W201: [A repeated flag silently used its last value](bugs/bug-W201-repeated-flag.md)
 - W202: [The console blamed the wrong tenant, and kept the last tenant's path](bugs/bug-W202-console-misleads.md)
 - W203: [An abandoned restore fenced the cluster again, and continued](bugs/bug-W203-abandoned-restore-continues.md)
-- W204: [An export of the history at an earlier version names purged keys](bugs/bug-W204-export-names-purged-keys.md)
+- W204: [Exports, watches and statistics named purged keys](bugs/bug-W204-export-names-purged-keys.md)
 - [A new base latency repeated the collapse that had preceded it](bugs/bug-new-base-repeats-the-collapse.md)

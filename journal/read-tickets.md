@@ -25,4 +25,4 @@ like that of confirmed versions, so a suspend ends it too. Without `history_snap
 **What the tests found.** A batched fresh read reaches the handler with its snapshot filled in, and so looked like a new read of the past: S3 heads beside erasures got 503. It now gets a ticket first.
 The fault tests read from a partitioned node like an open snapshot. Without a ticket every such read was refused, which one of them noticed, and which made the others check less. They now sign one.
 
-**Not covered.** A watch that resumes before a purge lists names and attributes until the change journal expires. A search answers at the version of its index. A read with `min_snapshot` asks for a stale state, and can get one from a lagging home.
+**Not covered.** [Watches and exports](bugs/bug-W204-export-names-purged-keys.md) got tickets later. A search answers at the version of its index. A read with `min_snapshot` asks for a stale state, and can get one from a lagging home.

@@ -127,10 +127,14 @@ func (g *Gateway) chooseHistoryScope(ctx context.Context, request historyRequest
 
 // applyHistoryScope returns the context for the reads at snapshot. Those of ctx itself can be cached, and wait for no later commit.
 func (g *Gateway) applyHistoryScope(ctx context.Context, snapshot keyspace.Version, scope shard.HistoryScope) context.Context {
-	// Every erasure and purge writes under the folder of RetentionChangeKey.
-	if scope.PurgeVersion == snapshot || snapshot >= g.config.View.GetState().Watermarks.ConflictFloor &&
-		g.shards.writes.FindOldestEquivalentVersion(scope.PurgeVersion, keyspace.RetentionChangeKey) <= snapshot {
+	if scope.PurgeVersion == snapshot || g.hasNoRetentionChange(snapshot, scope.PurgeVersion) {
 		return ctx
 	}
 	return shard.WithHistoryScope(ctx, scope)
+}
+
+// hasNoRetentionChange reports whether the table of recent writes rules out an erasure or a purge in (after, through].
+// Each of those writes under the folder of RetentionChangeKey.
+func (g *Gateway) hasNoRetentionChange(after, through keyspace.Version) bool {
+	return after >= g.config.View.GetState().Watermarks.ConflictFloor && g.shards.writes.FindOldestEquivalentVersion(through, keyspace.RetentionChangeKey) <= after
 }

@@ -30,8 +30,8 @@ const (
 	memoryRetryDelay = 250 * time.Millisecond
 )
 
-// Watch returns the transactions that write under a prefix after a version, and waits if there are none.
-func (g *Gateway) Watch(ctx context.Context, request *quirev1.WatchRequest) (*quirev1.WatchResponse, error) {
+// ReadJournal returns the transactions that write under a prefix after a version, and waits if there are none.
+func (g *Gateway) ReadJournal(ctx context.Context, request *quirev1.WatchRequest) (*quirev1.WatchResponse, error) {
 	keyRange, err := getWatchRange(request)
 	if err != nil {
 		return nil, err

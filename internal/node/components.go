@@ -208,7 +208,7 @@ func (n *Node) startComponents(env environment.Environment, fence *membership.Fe
 	tokens := tokenregistry.Start(routingEnv.View, env.Clock, leader, revocations, getSecrets, n.config.Logger)
 	n.deferClose(tokens.Close)
 	commitGateway := gateway.New(gateway.Config{Environment: routingEnv, Sequencer: leader, Shards: shards, Blobs: blobs, Garbage: garbage, TokenScopes: tokens.GetScopes(), GetSecrets: getSecrets})
-	aggregator := statistics.Start(env, &commitGateway.Statistics)
+	aggregator := statistics.Start(env, &commitGateway.Statistics, commitGateway.ListRecentPurges)
 	n.deferClose(aggregator.Close)
 	n.aggregator.Store(aggregator)
 	env.Metrics.MustRegister(clusterCollector{isLeader: n.isLeader, controller: controllerClient})

@@ -113,12 +113,13 @@ export class Client {
   /** Yields each transaction under prefix once, whole and in version order. */
   async *watchPrefix(prefix: string, { after = 0n, withProgress, signal }: WatchOptions = {}): AsyncGenerator<WatchedTransaction, never> {
     let changes: Change[] = [];
+    let readTicket: Uint8Array = new Uint8Array();
     for (let startKey = "", yieldedVersion = after; ; ) {
       // A request that does not wait fixes the start, so that a failover cannot skip a commit.
       const maxWaitMs = after ? WATCH_WAIT_MS : 0n;
-      const request = { prefix, after, startKey, maxWaitMs, maxResponseBytes: MAX_WATCH_RESPONSE_BYTES };
+      const request = { prefix, after, startKey, readTicket, maxWaitMs, maxResponseBytes: MAX_WATCH_RESPONSE_BYTES };
       const response = await this.router.sendRequest(SearchService.method.watch, request, { serverWaitMs: maxWaitMs, signal });
-      [after, startKey] = [response.through, response.nextStartKey];
+      [after, startKey, readTicket] = [response.through, response.nextStartKey, response.readTicket];
       for (const part of response.transactions) {
         for (const change of part.changes) changes.push(change);
         if (startKey) continue;

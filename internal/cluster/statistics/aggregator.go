@@ -16,6 +16,7 @@ import (
 	"github.com/palisade-docs/quire/internal/cluster/environment"
 	"github.com/palisade-docs/quire/internal/cluster/statistics/statisticspb"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
+	"github.com/palisade-docs/quire/internal/data/retention"
 	"github.com/palisade-docs/quire/internal/rpc/auth"
 	"github.com/palisade-docs/quire/internal/rpc/transport"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
@@ -24,6 +25,8 @@ import (
 const (
 	reportInterval = time.Second
 	callTimeout    = 2 * time.Second
+	// maxNameAge bounds the time from a request to the last response with its name.
+	maxNameAge = reportInterval + callTimeout + sampleInterval + contentionWindow
 )
 
 var (
@@ -31,19 +34,23 @@ var (
 	getHistoryMethod = transport.NewMethod[quirev1.GetStatisticsRequest, quirev1.GetStatisticsResponse]("statistics.GetHistory", transport.LaneRead)
 )
 
+// PurgeLister is Gateway.ListRecentPurges.
+type PurgeLister func(ctx context.Context, maxAge time.Duration) (*retention.PurgeSet, error)
+
 // Aggregator runs on every node. It sends the node's reports, and sums those that the node receives.
 type Aggregator struct {
-	env       environment.Environment
-	tasks     *lifetime.Group
-	startTime time.Time
+	env        environment.Environment
+	tasks      *lifetime.Group
+	startTime  time.Time
+	listPurges PurgeLister
 
 	mutex   sync.Mutex
 	history history
 }
 
 // Start registers the calls of other nodes and starts reporting the counts of recorder.
-func Start(env environment.Environment, recorder *Recorder) *Aggregator {
-	a := &Aggregator{env: env, tasks: lifetime.NewGroup(), startTime: time.Now()}
+func Start(env environment.Environment, recorder *Recorder, listPurges PurgeLister) *Aggregator {
+	a := &Aggregator{env: env, tasks: lifetime.NewGroup(), startTime: time.Now(), listPurges: listPurges}
 	reportMethod.HandleInline(env.Server, a.receiveReport)
 	getHistoryMethod.Handle(env.Server, a.getHistory)
 	promauto.With(env.Metrics).NewCounterFunc(prometheus.CounterOpts{
@@ -106,7 +113,7 @@ func (a *Aggregator) buildResponse() *quirev1.GetStatisticsResponse {
 // GetStatistics returns the history of the reachable voter that has counted the most requests, and the
 // leader's loads, without the names that the caller may not read.
 func (a *Aggregator) GetStatistics(ctx context.Context, request *quirev1.GetStatisticsRequest) (*quirev1.GetStatisticsResponse, error) {
-	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	callContext, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	state := a.env.View.GetState()
 	voters := state.Map.GetVoterIDs()
@@ -115,7 +122,7 @@ func (a *Aggregator) GetStatistics(ctx context.Context, request *quirev1.GetStat
 	for index, voter := range voters {
 		if !state.IsDown(voter) {
 			calls.Go(func() {
-				if response, err := getHistoryMethod.Call(ctx, a.env.Peers.GetPeer(voter), request); err == nil {
+				if response, err := getHistoryMethod.Call(callContext, a.env.Peers.GetPeer(voter), request); err == nil {
 					responses[index] = response
 				}
 			})
@@ -135,15 +142,22 @@ func (a *Aggregator) GetStatistics(ctx context.Context, request *quirev1.GetStat
 		leader := responses[index]
 		best.LoadWindowMs, best.Tenants, best.Folders, best.Nodes = leader.LoadWindowMs, leader.Tenants, leader.Folders, leader.Nodes
 	}
-	hideNames(ctx, best)
+	a.hideNames(ctx, best)
 	return best, nil
 }
 
-// hideNames removes the names that the caller in ctx may not read.
-func hideNames(ctx context.Context, response *quirev1.GetStatisticsResponse) {
+// hideNames removes the names that the caller in ctx may not read, and those under a recent purge. It removes all if
+// no replica states the purges.
+func (a *Aggregator) hideNames(ctx context.Context, response *quirev1.GetStatisticsResponse) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
 	principal, _ := auth.GetPrincipal(ctx)
+	getPurges := sync.OnceValues(func() (*retention.PurgeSet, error) { return a.listPurges(ctx, maxNameAge) })
 	filterName := func(name *string) *string {
 		if name == nil || !principal.Rights.Has(auth.RightRead) || !strings.HasPrefix(*name, principal.Prefix) || keyspace.IsHidden(*name) {
+			return nil
+		}
+		if purges, err := getPurges(); err != nil || purges.ContainsName(*name) {
 			return nil
 		}
 		return name

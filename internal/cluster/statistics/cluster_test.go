@@ -205,3 +205,36 @@ func TestMoveCountsForBothOfItsFoldersAndOnceForItsNode(t *testing.T) {
 		}
 	})
 }
+
+func TestStatisticsAndMetricsOmitPurgedNames(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		cluster := testcluster.Start(t, testcluster.Options{NodeCount: 3, Seed: 1})
+		client := cluster.Connect()
+		time.Sleep(5 * time.Second)
+		causeConflict(t, client)
+		_, err := client.Put(t.Context(), "globex/a", nil)
+		requireNoError(t, err)
+		time.Sleep(4 * time.Second)
+		requireNames := func(isExpected bool) {
+			t.Helper()
+			answers := []string{scrapeLeader(t, cluster, quire.TokenOptions{ReadOnly: true, Rights: []quire.Right{quire.RightMetrics}})}
+			for nodeIndex := range 3 {
+				answers = append(answers, getStatistics(t, cluster, nodeIndex, "").String())
+			}
+			for index, answer := range answers {
+				if strings.Contains(answer, "acme") != isExpected || !strings.Contains(answer, "globex/") {
+					t.Fatalf("answer %d is %.2000s; expected globex/, and acme/: %t", index, answer, isExpected)
+				}
+			}
+		}
+		requireNames(true)
+		_, err = client.Purge(t.Context(), "acme/")
+		requireNoError(t, err)
+		requireNames(false)
+		for range 70 {
+			if time.Sleep(time.Second); strings.Contains(getStatistics(t, cluster, 0, "").String(), "acme") {
+				t.Fatal("the statistics have the purged name again")
+			}
+		}
+	})
+}

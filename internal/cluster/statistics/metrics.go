@@ -25,7 +25,7 @@ var loadGauges = []struct {
 // BuildLoadMetrics returns this voter's sum of the load, without the prefixes that the caller in ctx may not read.
 func (a *Aggregator) BuildLoadMetrics(ctx context.Context) prometheus.Gatherer {
 	registry, response := prometheus.NewRegistry(), a.buildResponse()
-	hideNames(ctx, response)
+	a.hideNames(ctx, response)
 	for _, gauge := range loadGauges {
 		values := promauto.With(registry).NewGaugeVec(prometheus.GaugeOpts{
 			Name: "quire_load_" + gauge.name, Help: gauge.help + " in the last 10 s, for each node and the busiest tenants and folders.",

@@ -129,7 +129,7 @@ func (m *model) sweepRows() {
 		through, _ := expiry.BuildErasure()
 		m.store.GetRows().EraseRows(through)
 	}
-	m.table.FinishSweep(m.version, nil)
+	m.table.FinishSweep(m.version, nil, latestSnapshot)
 }
 
 // isPromised reports whether a read of prefix at version must succeed.

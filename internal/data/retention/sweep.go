@@ -115,8 +115,8 @@ func (t *Table) expireRowAtSnapshot(key string, candidate *row, timeMs uint64, s
 }
 
 // FinishSweep forgets the removed retentions and the purges that no row and no read needs any more. unswept are the
-// ranges that the replica tracks and has not swept, and those in which a pin precedes the sweep.
-func (t *Table) FinishSweep(timeMs uint64, unswept keyspace.RangeSet) {
+// ranges that the replica tracks and has not swept, and those in which a pin precedes the sweep. Watches need the purges above journalFloor.
+func (t *Table) FinishSweep(timeMs uint64, unswept keyspace.RangeSet, journalFloor keyspace.Version) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if t.GetImport().GetIsInProgress() {
@@ -134,7 +134,9 @@ func (t *Table) FinishSweep(timeMs uint64, unswept keyspace.RangeSet) {
 			purge.forgetSweptPurges()
 		}
 	}
-	t.purges = slices.DeleteFunc(t.purges, func(purge *rule) bool { return isErased(purge) && t.mergePurge(purge, timeMs) })
+	t.purges = slices.DeleteFunc(t.purges, func(purge *rule) bool {
+		return isErased(purge) && purge.oldest.Version <= journalFloor && t.mergePurge(purge, timeMs)
+	})
 	t.hasRules.Store(len(t.rules) > 0)
 }
 

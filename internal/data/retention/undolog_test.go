@@ -80,7 +80,7 @@ func TestEncodeKeepsTheUndoLogOfAnEmptyTable(t *testing.T) {
 		{Version: 3, TimeMs: 2000, Mutations: []object.Mutation{{Key: key}}},
 	})
 	table.BeginSweep(3000)
-	if table.FinishSweep(3000, nil); table.HasRules() {
+	if table.FinishSweep(3000, nil, latestSnapshot); table.HasRules() {
 		t.Fatal("FinishSweep kept the removed rule")
 	}
 	decoded.ReplaceRules(table.Encode())

@@ -98,7 +98,7 @@ func (s *rowSweeper) runSweep(ctx context.Context) error {
 	}
 	r.retentions.ObserveWatermarks(start)
 	begun := &erasureCutoff{timeMs: start.CommitTimeMs, version: r.progress.getApplied()}
-	if s.unswept = s.unswept.Union(r.retentions.BeginSweep(start.CommitTimeMs)); len(s.unswept) == 0 && !r.retentions.HasRules() && r.retentions.GetErasureBytes() == 0 {
+	if s.unswept = s.unswept.Union(r.retentions.BeginSweep(start.CommitTimeMs)); len(s.unswept) == 0 && !r.retentions.HasRules() && !r.retentions.HasPurges() && r.retentions.GetErasureBytes() == 0 {
 		return s.recordCompletion(ctx, begun)
 	}
 	decided := s.waitForWatermarks(ctx, func(marks *topologypb.Watermarks) bool {
@@ -122,7 +122,8 @@ func (s *rowSweeper) runSweep(ctx context.Context) error {
 		}
 	}
 	s.unswept = s.unswept.Subtract(swept)
-	r.retentions.FinishSweep(start.CommitTimeMs, s.unswept.Union(listPinnedRanges(r.env.View.GetState().Watermarks, start.Version)))
+	marks := r.env.View.GetState().Watermarks
+	r.retentions.FinishSweep(start.CommitTimeMs, s.unswept.Union(listPinnedRanges(marks, start.Version)), marks.JournalFloor)
 	return s.recordCompletion(ctx, begun)
 }
 

@@ -169,6 +169,9 @@ func (h *historyServer) handleListRules(ctx context.Context, request *retentionp
 	if err := r.admitRead(ctx, request.Through); err != nil {
 		return nil, err
 	}
+	if request.Purges != nil {
+		return &retentionpb.Table{Purges: r.retentions.ListPurges(request)}, nil
+	}
 	nowMs, _ := h.readClockMs()
 	table := &retentionpb.Table{
 		Rules: r.retentions.ListRules(request, nowMs), LastPurgeTimeMs: r.retentions.GetLastPurgeTimeMs(), ErasureBytes: r.retentions.GetErasureBytes(),

@@ -39,6 +39,9 @@ func (s *Service) ExportHistory(ctx context.Context, request *quirev1.ExportHist
 	if err != nil {
 		return nil, err
 	}
+	if err := s.checkExportedKeys(ctx, request, result.Archive.Rows); err != nil {
+		return nil, err
+	}
 	ownVersions := []*retentionpb.VersionInterval{{First: keyspace.InitialVersion, Last: request.Version}}
 	for _, gap := range s.view.GetState().Map.VersionGaps {
 		// The rows have the versions of the commits that a recovery kept. A restore, whose LastShared is 0, keeps none.
@@ -51,6 +54,22 @@ func (s *Service) ExportHistory(ctx context.Context, request *quirev1.ExportHist
 	result.Archive.Versions = append(retention.RemoveVersions(table.Import.GetVersions(), request.Version, math.MaxUint64), ownVersions...)
 	page, err := result.Archive.MarshalVT()
 	return &quirev1.ExportHistoryResponse{Page: page, NextStart: result.NextStart, NextStartVersion: result.Version}, err
+}
+
+// checkExportedKeys refuses the objects of request.Version under a later purge, unless the ticket precedes that purge.
+// Without their versions, a backup would silently be incomplete. The replica has omitted the other purged rows.
+func (s *Service) checkExportedKeys(ctx context.Context, request *quirev1.ExportHistoryRequest, rows []*retentionpb.ArchivedRow) error {
+	purgeVersion, err := s.gateway.ChooseTicketVersion(ctx, request.ReadTicket)
+	if err != nil {
+		return err
+	}
+	purges, err := s.gateway.ListPurges(ctx, "", request.Version, purgeVersion)
+	for index := 0; index < len(rows) && err == nil; index++ {
+		if retention.IsCurrentVersion(rows[index]) {
+			err = purges.CheckWrite(errcode.SnapshotTooOld, rows[index].Key, request.Version)
+		}
+	}
+	return err
 }
 
 // ImportHistory commits one page of rows or of horizons.

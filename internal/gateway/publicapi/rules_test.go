@@ -73,7 +73,7 @@ func TestEveryTextFieldOfAnObjectRequestIsReviewed(t *testing.T) {
 	boundedByConfinedField := strings.Fields(`List.start WatchRequest.start_key SearchRequest.path SearchRequest.text SearchRequest.page_token Transfer.sealed_source
 		ListRetentionsRequest.start ListChangesRequest.start PastSource.start ScanVersionsRequest.start ScanVersionsRequest.delimiter ListWritesRequest.start ListWritesRequest.principal`)
 	scopedToPrincipal := strings.Fields(`CommitRequest.id GetOutcomeRequest.id ResolveOutcomeRequest.id PinSnapshotRequest.pin_id
-		UnpinSnapshotRequest.pin_id Put.upload_handle ReadBodyRequest.upload_handle ReadBodyRequest.read_ticket ReadRequest.read_ticket UploadPartRequest.previous_part
+		UnpinSnapshotRequest.pin_id Put.upload_handle ReadBodyRequest.upload_handle ReadBodyRequest.read_ticket ReadRequest.read_ticket WatchRequest.read_ticket ExportHistoryRequest.read_ticket UploadPartRequest.previous_part
 		FinishUploadRequest.parts RenewUploadRequest.handle_or_part TakeTurnRequest.lease EndTurnRequest.name CommitRequest.held_lease`)
 	content := strings.Fields(`Put.body Put.content_type Put.expected_sha256 UploadPartRequest.data UploadPartRequest.sha256_state
 		FinishUploadRequest.expected_sha256 Attributes.content_type SearchFilter.content_types GetEndpointsRequest.lineage`)

@@ -167,7 +167,7 @@ func NewServer(config Config) *Server {
 	routeMethod(s, api.Watch, (*Backend).Watch)
 	// This has no access rule, because the tombstones are outside the prefix of the caller's token.
 	s.objects.readJournal = admitEachCall(s, api.Watch.GetName(), func(ctx context.Context, request *quirev1.WatchRequest) (*quirev1.WatchResponse, error) {
-		return s.backend.Load().Watch(ctx, request)
+		return s.backend.Load().ReadJournal(ctx, request)
 	})
 	routeMethod(s, api.GetIndexStatus, (*Backend).GetIndexStatus)
 	routeMethod(s, api.DropIndexes, (*Backend).DropIndexes)

@@ -33,6 +33,11 @@ var defects = []defect{
 		"gateway/publicapi", "TestRawReadBelowAPurgeNeedsAnEarlierTicket", `expected 400`,
 	},
 	{
+		"forget_purge_before_the_journal",
+		"data/retention/sweep.go", " && purge.oldest.Version <= journalFloor", "",
+		"testing/retentiontest", "TestWatchNamesNoPurgedKeyAfterTheSweep", `precedes the purge`,
+	},
+	{
 		"acknowledge_purge_within_lease",
 		"gateway/historyscope.go", "purgeLeaseDuration * 6 / 5", "0",
 		"testing/retentiontest", "TestEveryNodeRefusesAPurgedObjectAtOnce", `expected`,

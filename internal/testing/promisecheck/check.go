@@ -365,7 +365,7 @@ func (c *checker) checkFailure(record *Record) {
 	case record.Code == "invalid_argument" && len(c.versionGaps) > 0 && strings.Contains(record.Message, "predates a forced recovery"):
 	case record.Code == "snapshot_too_old" && (record.Label == "pinned" || record.Label == "final"):
 		c.addViolation("pin_lost", record, "%s", record.Message)
-	case record.Code == "snapshot_too_old" && c.isRefusedByPurge(record):
+	case record.Code == "snapshot_too_old" && c.findRefusingPurge(record) != nil:
 	case record.Code == "snapshot_too_old" && record.CommitStart != 0:
 		c.checkExpiry(record, record.Snapshot, c.settings.ConflictWindow)
 	case record.Code == "snapshot_too_old":
@@ -379,6 +379,13 @@ func (c *checker) checkFailure(record *Record) {
 func (c *checker) checkWatch(record *Record) {
 	switch record.Code {
 	case "journal_truncated":
+		if purge := c.findRefusingPurge(record); purge != nil {
+			// An open watch ignores later purges while the read window has its position.
+			if record.FirstEventTime != 0 && record.FirstEventTime < purge.Start {
+				c.checkExpiry(record, record.Snapshot, c.settings.ReadWindow)
+			}
+			break
+		}
 		// The client advances its position without an event, so only the message has the refused version.
 		position := record.Snapshot
 		_, _ = fmt.Sscanf(record.Message, "journal_truncated: version %d may belong to another history", &position)
@@ -401,6 +408,9 @@ func (c *checker) checkWatch(record *Record) {
 			if version < record.Version {
 				c.addViolation("watch", record, "prefix %q advanced to %d without the write of %q at %d", record.Key, record.Version, key, version)
 				return
+			}
+			if purged := c.getPurgedVersion(key, &Record{Start: record.WatchStart, History: &HistoryRecord{}}); version <= purged {
+				c.addViolation("purge", record, "a watch that began at %v has the write of %q at %d, which was purged after version %d", record.WatchStart, key, version, purged)
 			}
 			items = append(items, formatItem(key, version, c.model.getRevision(key, version).value))
 		}

@@ -5,6 +5,7 @@ package main
 import (
 	"encoding/json"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -197,6 +198,12 @@ func listHistoryCorruptions(baseline *checker) []corruption {
 		{"purge without effect", "purge", func(r *Record) bool {
 			r.Key = "w1/"
 			return r.Kind == kindPurge
+		}},
+		{"purged write in a new watch", "purge", func(r *Record) bool {
+			r.WatchStart = math.MaxInt64
+			return r.Kind == kindWatch && r.Status == statusOK && slices.ContainsFunc(baseline.purges, func(purge *Record) bool {
+				return purge.Status == statusOK && r.Version <= purge.Snapshot && strings.HasPrefix(r.Result, purge.Key) && !baseline.isForeignVersion(purge.Version)
+			})
 		}},
 		{"refused purge", "purge_failed", func(r *Record) bool {
 			isSuitable := r.Kind == kindPurge && r.Status == statusOK

@@ -49,7 +49,7 @@ func TestOnlyAnOverlappingLaterPurgeJustifiesARefusal(t *testing.T) {
 		{Record{Key: "w3/", Snapshot: 40, End: 5, Message: message}, false},
 		{Record{Key: "w3/", Snapshot: 40, End: 20, Message: "version 40 has expired"}, false},
 	} {
-		if isJustified := c.isRefusedByPurge(&test.record); isJustified != test.isExpected {
+		if isJustified := c.findRefusingPurge(&test.record) != nil; isJustified != test.isExpected {
 			t.Errorf("%+v: justified is %t, expected %t", test.record, isJustified, test.isExpected)
 		}
 	}

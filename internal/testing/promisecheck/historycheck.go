@@ -114,13 +114,16 @@ func (c *checker) getPurgedVersion(key string, record *Record) (version uint64) 
 	return version
 }
 
-// isRefusedByPurge reports whether the message of record names a purge that began before record ended, may follow its
-// snapshot, and overlaps its key. A failed transaction has no key.
-func (c *checker) isRefusedByPurge(record *Record) bool {
-	return slices.ContainsFunc(c.purges, func(purge *Record) bool {
+// findRefusingPurge returns the first purge that the message of record names, and that began before record ended, may follow its
+// snapshot, and overlaps its key. A failed transaction has no key. The result is nil if there is none.
+func (c *checker) findRefusingPurge(record *Record) *Record {
+	for _, purge := range c.purges {
 		isOverlapping := strings.HasPrefix(record.Key, purge.Key) || strings.HasPrefix(purge.Key, record.Key)
-		return isOverlapping && purge.Start < record.End && purge.Version > record.Snapshot && strings.Contains(record.Message, fmt.Sprintf("the purge of prefix %q", purge.Key))
-	})
+		if isOverlapping && purge.Start < record.End && purge.Version > record.Snapshot && strings.Contains(record.Message, fmt.Sprintf("the purge of prefix %q", purge.Key)) {
+			return purge
+		}
+	}
+	return nil
 }
 
 // checkRetainedRefusal reports a snapshot_too_old for a version of prefix that a retention covers.

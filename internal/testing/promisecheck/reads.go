@@ -3,6 +3,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -278,6 +279,7 @@ func (w *workload) recordSearch(ctx context.Context, client *quire.Client, searc
 // runWatch records the events after position, and resumes after each error other than truncation.
 func (w *worker) runWatch(ctx context.Context, prefix string, position uint64) {
 	for sleepFor(ctx, 50*time.Millisecond) {
+		callStart, firstEventTime := w.recorder.getTime(), time.Duration(0)
 		for event, err := range w.pickClient(30).Watch(ctx, prefix, quire.AfterVersion(position), quire.WithProgressEvents()) {
 			if ctx.Err() != nil {
 				return
@@ -287,6 +289,7 @@ func (w *worker) runWatch(ctx context.Context, prefix string, position uint64) {
 				items = append(items, formatInfo(change.Key, change.Object))
 			}
 			record := &Record{Kind: kindWatch, Key: prefix, Start: w.recorder.getTime(), Snapshot: position, Version: event.Version, Result: joinItems(items)}
+			record.WatchStart, record.FirstEventTime, firstEventTime = callStart, firstEventTime, cmp.Or(firstEventTime, record.Start)
 			if prefix != modelPrefix && len(event.Changes) > 0 {
 				record.History = &HistoryRecord{}
 				for _, change := range event.Changes {

@@ -74,6 +74,8 @@ type Record struct {
 	CommitStart time.Duration `json:",omitempty"`
 	ID          string        `json:",omitempty"`
 	Key         string        `json:",omitempty"`
+	// WatchStart is when the watch of an event began, and FirstEventTime when its first earlier event arrived. Both may be 0.
+	WatchStart, FirstEventTime time.Duration `json:",omitempty"`
 	// Snapshot is the version that was read. For a watch event it is the previous position.
 	Snapshot uint64 `json:",omitempty"`
 	// IsFresh requires Snapshot to include every commit acknowledged before Start.

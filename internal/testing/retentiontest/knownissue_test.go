@@ -1,7 +1,6 @@
 package retentiontest
 
 import (
-	"bytes"
 	"testing"
 	"time"
 
@@ -40,21 +39,6 @@ func TestKnownIssueVersioningFromBeforeTheUpgradeExtendsEarlierHistory(t *testin
 		time.Sleep(10 * time.Minute)
 		if found, err := f.readTree(f.client, "b/", version); err == nil {
 			f.Fatalf("the version has the objects %q, expected its expiry after 5 minutes", found)
-		}
-	})
-}
-
-func TestKnownIssueExportAtAnEarlierVersionNamesAPurgedKey(t *testing.T) {
-	knownissue.ExpectFailure(t, "the export has the purged key")
-	runFixture(t, 1, func(f *fixture) {
-		f.setRetention("t/", time.Hour)
-		version := f.putText("t/secret", "purged")
-		requireValue(f.client.Delete(f.Context(), "t/secret"))
-		requireValue(f.client.Purge(f.Context(), "t/"))
-		for page, err := range f.client.ExportHistory(f.Context(), version) {
-			if err == nil && bytes.Contains(page, []byte("t/secret")) {
-				f.Fatal("the export has the purged key")
-			}
 		}
 	})
 }

@@ -74,7 +74,7 @@ func (h *historyWriter) saveHistory(ctx context.Context) error {
 // spoolRows opens db, unless the cluster has no retention.
 func (h *historyWriter) spoolRows(ctx context.Context) error {
 	var rowCount int64
-	for encodedPage, err := range h.client.ExportHistory(ctx, h.manifest.version) {
+	for encodedPage, err := range h.client.ExportHistory(h.snapshot.ShareWith(ctx), h.manifest.version) {
 		if coded, isCoded := errors.AsType[*quire.Error](err); isCoded && coded.Code == quire.CodeUnknownEndpoint && h.db == nil {
 			return nil // Releases through 0.4.0 have no history.
 		} else if err == nil && h.db == nil {

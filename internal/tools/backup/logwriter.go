@@ -64,8 +64,9 @@ func (u *updater) writeLog(ctx context.Context, next segment, mark commitMark, p
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	var gapErr error
+	watchContext := l.sharePin(ctx)
 	group.Go(func() error {
-		err := l.receiveCommits(ctx, next.after, mark)
+		err := l.receiveCommits(watchContext, next.after, mark)
 		if !errors.Is(err, errLogGap) {
 			return err
 		}
@@ -227,7 +228,7 @@ func (l *logWriter) saveSegment(ctx context.Context, events []quire.WatchEvent) 
 	} else if err := l.saveSkippedTimes(times); err != nil {
 		return err
 	}
-	content.outages = listOutages(ctx, l.client, l.lastCommitTimeMs, content.commits)
+	content.outages = listOutages(l.sharePin(ctx), l.client, l.lastCommitTimeMs, content.commits)
 	if content.parts, err = l.saveLogBodies(l.sharePin(ctx), name, content.commits); err != nil {
 		return err
 	}

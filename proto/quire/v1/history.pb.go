@@ -1245,8 +1245,10 @@ type ExportHistoryRequest struct {
 	StartVersion uint64 `protobuf:"varint,3,opt,name=start_version,json=startVersion,proto3" json:"start_version,omitempty"`
 	// Serves the request also during an unfinished restore.
 	IgnoresRestore bool `protobuf:"varint,70,opt,name=ignores_restore,json=ignoresRestore,proto3" json:"ignores_restore,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// As in ReadRequest. Without a valid one, a page with keys that were purged after `version` fails with snapshot_too_old.
+	ReadTicket    []byte `protobuf:"bytes,82,opt,name=read_ticket,json=readTicket,proto3" json:"read_ticket,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ExportHistoryRequest) Reset() {
@@ -1305,6 +1307,13 @@ func (x *ExportHistoryRequest) GetIgnoresRestore() bool {
 		return x.IgnoresRestore
 	}
 	return false
+}
+
+func (x *ExportHistoryRequest) GetReadTicket() []byte {
+	if x != nil {
+		return x.ReadTicket
+	}
+	return nil
 }
 
 type ExportHistoryResponse struct {
@@ -2012,12 +2021,14 @@ const file_proto_quire_v1_history_proto_rawDesc = "" +
 	"\x12last_purge_time_ms\x18\x01 \x01(\x04R\x0flastPurgeTimeMs\x12$\n" +
 	"\x0eerased_time_ms\x18\x02 \x01(\x04R\ferasedTimeMs\x12\x1f\n" +
 	"\vwaiting_for\x18\x03 \x01(\tR\n" +
-	"waitingFor\"\x94\x01\n" +
+	"waitingFor\"\xb5\x01\n" +
 	"\x14ExportHistoryRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12#\n" +
 	"\rstart_version\x18\x03 \x01(\x04R\fstartVersion\x12'\n" +
-	"\x0fignores_restore\x18F \x01(\bR\x0eignoresRestore\"x\n" +
+	"\x0fignores_restore\x18F \x01(\bR\x0eignoresRestore\x12\x1f\n" +
+	"\vread_ticket\x18R \x01(\fR\n" +
+	"readTicket\"x\n" +
 	"\x15ExportHistoryResponse\x12\x12\n" +
 	"\x04page\x18\x01 \x01(\fR\x04page\x12\x1d\n" +
 	"\n" +

@@ -607,8 +607,11 @@ type WatchRequest struct {
 	IgnoresRestore bool `protobuf:"varint,70,opt,name=ignores_restore,json=ignoresRestore,proto3" json:"ignores_restore,omitempty"`
 	// With the empty prefix: also watch the hidden keys.
 	IncludesHidden bool `protobuf:"varint,71,opt,name=includes_hidden,json=includesHidden,proto3" json:"includes_hidden,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// That of the previous response, as in ReadRequest. Without a valid one, a call that would return a purged write
+	// fails with journal_truncated.
+	ReadTicket    []byte `protobuf:"bytes,82,opt,name=read_ticket,json=readTicket,proto3" json:"read_ticket,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WatchRequest) Reset() {
@@ -690,6 +693,13 @@ func (x *WatchRequest) GetIncludesHidden() bool {
 	return false
 }
 
+func (x *WatchRequest) GetReadTicket() []byte {
+	if x != nil {
+		return x.ReadTicket
+	}
+	return nil
+}
+
 type WatchResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In version order, each with all of its changes under the prefix.
@@ -697,7 +707,9 @@ type WatchResponse struct {
 	// The response is complete through this version, which is the next call's `after`.
 	Through uint64 `protobuf:"varint,2,opt,name=through,proto3" json:"through,omitempty"`
 	// Only with max_response_bytes. If set, the response's one transaction lacks its changes from this key on.
-	NextStartKey  string `protobuf:"bytes,3,opt,name=next_start_key,json=nextStartKey,proto3" json:"next_start_key,omitempty"`
+	NextStartKey string `protobuf:"bytes,3,opt,name=next_start_key,json=nextStartKey,proto3" json:"next_start_key,omitempty"`
+	// For the next call, which then ignores the purges since the start of the watch.
+	ReadTicket    []byte `protobuf:"bytes,82,opt,name=read_ticket,json=readTicket,proto3" json:"read_ticket,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -751,6 +763,13 @@ func (x *WatchResponse) GetNextStartKey() string {
 		return x.NextStartKey
 	}
 	return ""
+}
+
+func (x *WatchResponse) GetReadTicket() []byte {
+	if x != nil {
+		return x.ReadTicket
+	}
+	return nil
 }
 
 type WatchedTransaction struct {
@@ -1541,7 +1560,7 @@ const file_proto_quire_v1_search_proto_rawDesc = "" +
 	"\rwrite_time_ms\x18\a \x01(\x04R\vwriteTimeMs\"3\n" +
 	"\tHighlight\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\rR\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\rR\x03end\"\xf9\x01\n" +
+	"\x03end\x18\x02 \x01(\rR\x03end\"\x9a\x02\n" +
 	"\fWatchRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x14\n" +
 	"\x05after\x18\x02 \x01(\x04R\x05after\x12\x1e\n" +
@@ -1549,11 +1568,15 @@ const file_proto_quire_v1_search_proto_rawDesc = "" +
 	"\x12max_response_bytes\x18\x04 \x01(\rR\x10maxResponseBytes\x12\x1b\n" +
 	"\tstart_key\x18\x05 \x01(\tR\bstartKey\x12'\n" +
 	"\x0fignores_restore\x18F \x01(\bR\x0eignoresRestore\x12'\n" +
-	"\x0fincludes_hidden\x18G \x01(\bR\x0eincludesHidden\"\x91\x01\n" +
+	"\x0fincludes_hidden\x18G \x01(\bR\x0eincludesHidden\x12\x1f\n" +
+	"\vread_ticket\x18R \x01(\fR\n" +
+	"readTicket\"\xb2\x01\n" +
 	"\rWatchResponse\x12@\n" +
 	"\ftransactions\x18\x01 \x03(\v2\x1c.quire.v1.WatchedTransactionR\ftransactions\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x04R\athrough\x12$\n" +
-	"\x0enext_start_key\x18\x03 \x01(\tR\fnextStartKey\"\x91\x01\n" +
+	"\x0enext_start_key\x18\x03 \x01(\tR\fnextStartKey\x12\x1f\n" +
+	"\vread_ticket\x18R \x01(\fR\n" +
+	"readTicket\"\x91\x01\n" +
 	"\x12WatchedTransaction\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12*\n" +
 	"\achanges\x18\x02 \x03(\v2\x10.quire.v1.ChangeR\achanges\x12\x17\n" +

@@ -171,6 +171,7 @@ class Client:
             request.max_wait_ms = WATCH_WAIT_MS if request.after else 0
             response = self._router.send_request(request, WatchResponse, server_wait_ms=request.max_wait_ms)
             request.after, request.start_key = response.through, response.next_start_key
+            request.read_ticket = response.read_ticket
             for part in response.transactions:
                 event.MergeFrom(part)
                 if not response.next_start_key:

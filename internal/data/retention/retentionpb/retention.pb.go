@@ -1150,8 +1150,10 @@ type RulesRequest struct {
 	PurgeSnapshot uint64 `protobuf:"varint,20,opt,name=purge_snapshot,json=purgeSnapshot,proto3" json:"purge_snapshot,omitempty"`
 	// The answer has rule_bytes.
 	CountsRuleBytes bool `protobuf:"varint,21,opt,name=counts_rule_bytes,json=countsRuleBytes,proto3" json:"counts_rule_bytes,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// If set, the answer has the purges through `through` instead of the rules. Release 0.6.0 answers with none.
+	Purges        *PurgeFilter `protobuf:"bytes,22,opt,name=purges,proto3" json:"purges,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RulesRequest) Reset() {
@@ -1233,6 +1235,66 @@ func (x *RulesRequest) GetCountsRuleBytes() bool {
 	return false
 }
 
+func (x *RulesRequest) GetPurges() *PurgeFilter {
+	if x != nil {
+		return x.Purges
+	}
+	return nil
+}
+
+// PurgeFilter selects the purges above a version, and at or after a commit time.
+type PurgeFilter struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	After         uint64                 `protobuf:"varint,1,opt,name=after,proto3" json:"after,omitempty"`
+	MinTimeMs     uint64                 `protobuf:"varint,2,opt,name=min_time_ms,json=minTimeMs,proto3" json:"min_time_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PurgeFilter) Reset() {
+	*x = PurgeFilter{}
+	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PurgeFilter) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PurgeFilter) ProtoMessage() {}
+
+func (x *PurgeFilter) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PurgeFilter.ProtoReflect.Descriptor instead.
+func (*PurgeFilter) Descriptor() ([]byte, []int) {
+	return file_internal_data_retention_retentionpb_retention_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *PurgeFilter) GetAfter() uint64 {
+	if x != nil {
+		return x.After
+	}
+	return 0
+}
+
+func (x *PurgeFilter) GetMinTimeMs() uint64 {
+	if x != nil {
+		return x.MinTimeMs
+	}
+	return 0
+}
+
 // Archive is a page of history in an export, a backup or an import. Backups store it, so its fields are permanent.
 type Archive struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1257,7 +1319,7 @@ type Archive struct {
 
 func (x *Archive) Reset() {
 	*x = Archive{}
-	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[12]
+	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1269,7 +1331,7 @@ func (x *Archive) String() string {
 func (*Archive) ProtoMessage() {}
 
 func (x *Archive) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[12]
+	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1282,7 +1344,7 @@ func (x *Archive) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Archive.ProtoReflect.Descriptor instead.
 func (*Archive) Descriptor() ([]byte, []int) {
-	return file_internal_data_retention_retentionpb_retention_proto_rawDescGZIP(), []int{12}
+	return file_internal_data_retention_retentionpb_retention_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Archive) GetRows() []*ArchivedRow {
@@ -1356,7 +1418,7 @@ type ArchivedRow struct {
 
 func (x *ArchivedRow) Reset() {
 	*x = ArchivedRow{}
-	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[13]
+	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1368,7 +1430,7 @@ func (x *ArchivedRow) String() string {
 func (*ArchivedRow) ProtoMessage() {}
 
 func (x *ArchivedRow) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[13]
+	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1381,7 +1443,7 @@ func (x *ArchivedRow) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchivedRow.ProtoReflect.Descriptor instead.
 func (*ArchivedRow) Descriptor() ([]byte, []int) {
-	return file_internal_data_retention_retentionpb_retention_proto_rawDescGZIP(), []int{13}
+	return file_internal_data_retention_retentionpb_retention_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ArchivedRow) GetKey() string {
@@ -1422,7 +1484,7 @@ type VersionInterval struct {
 
 func (x *VersionInterval) Reset() {
 	*x = VersionInterval{}
-	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[14]
+	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1434,7 +1496,7 @@ func (x *VersionInterval) String() string {
 func (*VersionInterval) ProtoMessage() {}
 
 func (x *VersionInterval) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[14]
+	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1447,7 +1509,7 @@ func (x *VersionInterval) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VersionInterval.ProtoReflect.Descriptor instead.
 func (*VersionInterval) Descriptor() ([]byte, []int) {
-	return file_internal_data_retention_retentionpb_retention_proto_rawDescGZIP(), []int{14}
+	return file_internal_data_retention_retentionpb_retention_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *VersionInterval) GetFirst() uint64 {
@@ -1479,7 +1541,7 @@ type Import struct {
 
 func (x *Import) Reset() {
 	*x = Import{}
-	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[15]
+	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1491,7 +1553,7 @@ func (x *Import) String() string {
 func (*Import) ProtoMessage() {}
 
 func (x *Import) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[15]
+	mi := &file_internal_data_retention_retentionpb_retention_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1504,7 +1566,7 @@ func (x *Import) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Import.ProtoReflect.Descriptor instead.
 func (*Import) Descriptor() ([]byte, []int) {
-	return file_internal_data_retention_retentionpb_retention_proto_rawDescGZIP(), []int{15}
+	return file_internal_data_retention_retentionpb_retention_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *Import) GetStartVersion() uint64 {
@@ -1646,7 +1708,7 @@ const file_internal_data_retention_retentionpb_retention_proto_rawDesc = "" +
 	"next_start\x18\x03 \x01(\fR\tnextStart\x12;\n" +
 	"\aarchive\x18\x04 \x01(\v2!.quire.internal.retention.ArchiveR\aarchive\x12'\n" +
 	"\x0fhorizon_version\x18\x05 \x01(\x04R\x0ehorizonVersion\x12&\n" +
-	"\x0fhorizon_time_ms\x18\x06 \x01(\x04R\rhorizonTimeMs\"\xe9\x01\n" +
+	"\x0fhorizon_time_ms\x18\x06 \x01(\x04R\rhorizonTimeMs\"\xa8\x02\n" +
 	"\fRulesRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x04R\athrough\x12\x14\n" +
@@ -1654,7 +1716,11 @@ const file_internal_data_retention_retentionpb_retention_proto_rawDesc = "" +
 	"\x05limit\x18\x04 \x01(\rR\x05limit\x12(\n" +
 	"\x10is_covering_only\x18\x05 \x01(\bR\x0eisCoveringOnly\x12%\n" +
 	"\x0epurge_snapshot\x18\x14 \x01(\x04R\rpurgeSnapshot\x12*\n" +
-	"\x11counts_rule_bytes\x18\x15 \x01(\bR\x0fcountsRuleBytes\"\xdb\x03\n" +
+	"\x11counts_rule_bytes\x18\x15 \x01(\bR\x0fcountsRuleBytes\x12=\n" +
+	"\x06purges\x18\x16 \x01(\v2%.quire.internal.retention.PurgeFilterR\x06purges\"C\n" +
+	"\vPurgeFilter\x12\x14\n" +
+	"\x05after\x18\x01 \x01(\x04R\x05after\x12\x1e\n" +
+	"\vmin_time_ms\x18\x02 \x01(\x04R\tminTimeMs\"\xdb\x03\n" +
 	"\aArchive\x129\n" +
 	"\x04rows\x18\x01 \x03(\v2%.quire.internal.retention.ArchivedRowR\x04rows\x124\n" +
 	"\x05rules\x18\x02 \x03(\v2\x1e.quire.internal.retention.RuleR\x05rules\x126\n" +
@@ -1694,7 +1760,7 @@ func file_internal_data_retention_retentionpb_retention_proto_rawDescGZIP() []by
 	return file_internal_data_retention_retentionpb_retention_proto_rawDescData
 }
 
-var file_internal_data_retention_retentionpb_retention_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_internal_data_retention_retentionpb_retention_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_internal_data_retention_retentionpb_retention_proto_goTypes = []any{
 	(*Table)(nil),               // 0: quire.internal.retention.Table
 	(*UndoRecord)(nil),          // 1: quire.internal.retention.UndoRecord
@@ -1708,42 +1774,44 @@ var file_internal_data_retention_retentionpb_retention_proto_goTypes = []any{
 	(*VersionScan)(nil),         // 9: quire.internal.retention.VersionScan
 	(*Result)(nil),              // 10: quire.internal.retention.Result
 	(*RulesRequest)(nil),        // 11: quire.internal.retention.RulesRequest
-	(*Archive)(nil),             // 12: quire.internal.retention.Archive
-	(*ArchivedRow)(nil),         // 13: quire.internal.retention.ArchivedRow
-	(*VersionInterval)(nil),     // 14: quire.internal.retention.VersionInterval
-	(*Import)(nil),              // 15: quire.internal.retention.Import
-	(*topologypb.KeyRange)(nil), // 16: quire.internal.topology.KeyRange
-	(*topologypb.TimeJump)(nil), // 17: quire.internal.topology.TimeJump
+	(*PurgeFilter)(nil),         // 12: quire.internal.retention.PurgeFilter
+	(*Archive)(nil),             // 13: quire.internal.retention.Archive
+	(*ArchivedRow)(nil),         // 14: quire.internal.retention.ArchivedRow
+	(*VersionInterval)(nil),     // 15: quire.internal.retention.VersionInterval
+	(*Import)(nil),              // 16: quire.internal.retention.Import
+	(*topologypb.KeyRange)(nil), // 17: quire.internal.topology.KeyRange
+	(*topologypb.TimeJump)(nil), // 18: quire.internal.topology.TimeJump
 }
 var file_internal_data_retention_retentionpb_retention_proto_depIdxs = []int32{
 	3,  // 0: quire.internal.retention.Table.rules:type_name -> quire.internal.retention.Rule
 	3,  // 1: quire.internal.retention.Table.purges:type_name -> quire.internal.retention.Rule
 	2,  // 2: quire.internal.retention.Table.erasures:type_name -> quire.internal.retention.Erasure
-	15, // 3: quire.internal.retention.Table.import:type_name -> quire.internal.retention.Import
+	16, // 3: quire.internal.retention.Table.import:type_name -> quire.internal.retention.Import
 	1,  // 4: quire.internal.retention.Table.undo_log:type_name -> quire.internal.retention.UndoRecord
 	3,  // 5: quire.internal.retention.UndoRecord.rules:type_name -> quire.internal.retention.Rule
 	3,  // 6: quire.internal.retention.UndoRecord.purges:type_name -> quire.internal.retention.Rule
-	15, // 7: quire.internal.retention.UndoRecord.import:type_name -> quire.internal.retention.Import
+	16, // 7: quire.internal.retention.UndoRecord.import:type_name -> quire.internal.retention.Import
 	5,  // 8: quire.internal.retention.Rule.former_durations:type_name -> quire.internal.retention.FormerDuration
 	4,  // 9: quire.internal.retention.Rule.former_purges:type_name -> quire.internal.retention.FormerPurges
-	16, // 10: quire.internal.retention.Query.range:type_name -> quire.internal.topology.KeyRange
+	17, // 10: quire.internal.retention.Query.range:type_name -> quire.internal.topology.KeyRange
 	8,  // 11: quire.internal.retention.Query.write_scan:type_name -> quire.internal.retention.WriteScan
 	9,  // 12: quire.internal.retention.Query.version_scan:type_name -> quire.internal.retention.VersionScan
 	6,  // 13: quire.internal.retention.Result.events:type_name -> quire.internal.retention.Event
-	12, // 14: quire.internal.retention.Result.archive:type_name -> quire.internal.retention.Archive
-	13, // 15: quire.internal.retention.Archive.rows:type_name -> quire.internal.retention.ArchivedRow
-	3,  // 16: quire.internal.retention.Archive.rules:type_name -> quire.internal.retention.Rule
-	3,  // 17: quire.internal.retention.Archive.purges:type_name -> quire.internal.retention.Rule
-	14, // 18: quire.internal.retention.Archive.versions:type_name -> quire.internal.retention.VersionInterval
-	17, // 19: quire.internal.retention.Archive.time_jumps:type_name -> quire.internal.topology.TimeJump
-	17, // 20: quire.internal.retention.Archive.accepted_time_jumps:type_name -> quire.internal.topology.TimeJump
-	14, // 21: quire.internal.retention.Import.versions:type_name -> quire.internal.retention.VersionInterval
-	17, // 22: quire.internal.retention.Import.time_jumps:type_name -> quire.internal.topology.TimeJump
-	23, // [23:23] is the sub-list for method output_type
-	23, // [23:23] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	13, // 14: quire.internal.retention.Result.archive:type_name -> quire.internal.retention.Archive
+	12, // 15: quire.internal.retention.RulesRequest.purges:type_name -> quire.internal.retention.PurgeFilter
+	14, // 16: quire.internal.retention.Archive.rows:type_name -> quire.internal.retention.ArchivedRow
+	3,  // 17: quire.internal.retention.Archive.rules:type_name -> quire.internal.retention.Rule
+	3,  // 18: quire.internal.retention.Archive.purges:type_name -> quire.internal.retention.Rule
+	15, // 19: quire.internal.retention.Archive.versions:type_name -> quire.internal.retention.VersionInterval
+	18, // 20: quire.internal.retention.Archive.time_jumps:type_name -> quire.internal.topology.TimeJump
+	18, // 21: quire.internal.retention.Archive.accepted_time_jumps:type_name -> quire.internal.topology.TimeJump
+	15, // 22: quire.internal.retention.Import.versions:type_name -> quire.internal.retention.VersionInterval
+	18, // 23: quire.internal.retention.Import.time_jumps:type_name -> quire.internal.topology.TimeJump
+	24, // [24:24] is the sub-list for method output_type
+	24, // [24:24] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_internal_data_retention_retentionpb_retention_proto_init() }
@@ -1766,7 +1834,7 @@ func file_internal_data_retention_retentionpb_retention_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_data_retention_retentionpb_retention_proto_rawDesc), len(file_internal_data_retention_retentionpb_retention_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

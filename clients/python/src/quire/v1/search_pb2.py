@@ -25,7 +25,7 @@ _sym_db = _symbol_database.Default()
 from quire.v1 import quire_pb2 as quire_dot_v1_dot_quire__pb2
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x15quire/v1/search.proto\x12\x08quire.v1\x1a\x14quire/v1/quire.proto\"\xa0\x02\n\rSearchRequest\x12\x0e\n\x04path\x18\x01 \x01(\tH\x00\x12\x10\n\x06prefix\x18\x02 \x01(\tH\x00\x12\x0e\n\x04text\x18\x03 \x01(\tH\x00\x12\r\n\x05scope\x18\x04 \x01(\t\x12\x13\n\x0bmin_version\x18\x05 \x01(\x04\x12\x13\n\x0bmax_wait_ms\x18\x06 \x01(\x04\x12\r\n\x05limit\x18\x07 \x01(\r\x12\x12\n\npage_token\x18\x08 \x01(\x0c\x12\x15\n\rwith_snippets\x18\t \x01(\x08\x12\x13\n\x0b\x65xact_scope\x18\n \x01(\x08\x12&\n\x06\x66ilter\x18\x0b \x01(\x0b\x32\x16.quire.v1.SearchFilter\x12$\n\x05order\x18\x0c \x01(\x0e\x32\x15.quire.v1.SearchOrderB\x07\n\x05query\"\x97\x02\n\x0cSearchFilter\x12\x15\n\rcontent_types\x18\x01 \x03(\t\x12\x10\n\x08min_size\x18\x02 \x01(\x04\x12\x15\n\x08max_size\x18\x03 \x01(\x04H\x00\x88\x01\x01\x12\x19\n\x11modified_since_ms\x18\x04 \x01(\x04\x12\x1f\n\x12modified_before_ms\x18\x05 \x01(\x04H\x01\x88\x01\x01\x12\x36\n\x08metadata\x18\x06 \x03(\x0b\x32$.quire.v1.SearchFilter.MetadataEntry\x1a/\n\rMetadataEntry\x12\x0b\n\x03key\x18\x01 \x01(\t\x12\r\n\x05value\x18\x02 \x01(\t:\x02\x38\x01\x42\x0b\n\t_max_sizeB\x15\n\x13_modified_before_ms\"\x9c\x02\n\x0eSearchResponse\x12\x0f\n\x07version\x18\x01 \x01(\x04\x12\r\n\x05total\x18\x02 \x01(\x04\x12\x13\n\x0btotal_bytes\x18\x03 \x01(\x04\x12!\n\x04hits\x18\x04 \x03(\x0b\x32\x13.quire.v1.SearchHit\x12\x17\n\x0fnext_page_token\x18\x05 \x01(\x0c\x12\x11\n\tunindexed\x18\x06 \x01(\x04\x12L\n\x13unindexed_by_reason\x18\x07 \x03(\x0b\x32/.quire.v1.SearchResponse.UnindexedByReasonEntry\x1a\x38\n\x16UnindexedByReasonEntry\x12\x0b\n\x03key\x18\x01 \x01(\t\x12\r\n\x05value\x18\x02 \x01(\x04:\x02\x38\x01\"\x97\x01\n\tSearchHit\x12\x0b\n\x03key\x18\x01 \x01(\t\x12\x0c\n\x04size\x18\x02 \x01(\x04\x12\x0f\n\x07version\x18\x03 \x01(\x04\x12\r\n\x05score\x18\x04 \x01(\x01\x12\x0f\n\x07snippet\x18\x05 \x01(\t\x12\'\n\nhighlights\x18\x06 \x03(\x0b\x32\x13.quire.v1.Highlight\x12\x15\n\rwrite_time_ms\x18\x07 \x01(\x04\"\'\n\tHighlight\x12\r\n\x05start\x18\x01 \x01(\r\x12\x0b\n\x03\x65nd\x18\x02 \x01(\r\"\xa3\x01\n\x0cWatchRequest\x12\x0e\n\x06prefix\x18\x01 \x01(\t\x12\r\n\x05\x61\x66ter\x18\x02 \x01(\x04\x12\x13\n\x0bmax_wait_ms\x18\x03 \x01(\x04\x12\x1a\n\x12max_response_bytes\x18\x04 \x01(\r\x12\x11\n\tstart_key\x18\x05 \x01(\t\x12\x17\n\x0fignores_restore\x18\x46 \x01(\x08\x12\x17\n\x0fincludes_hidden\x18G \x01(\x08\"l\n\rWatchResponse\x12\x32\n\x0ctransactions\x18\x01 \x03(\x0b\x32\x1c.quire.v1.WatchedTransaction\x12\x0f\n\x07through\x18\x02 \x01(\x04\x12\x16\n\x0enext_start_key\x18\x03 \x01(\t\"l\n\x12WatchedTransaction\x12\x0f\n\x07version\x18\x01 \x01(\x04\x12!\n\x07\x63hanges\x18\x02 \x03(\x0b\x32\x10.quire.v1.Change\x12\x0f\n\x07time_ms\x18\x03 \x01(\x04\x12\x11\n\tprincipal\x18\x04 \x01(\t\"O\n\x06\x43hange\x12\x0b\n\x03key\x18\x01 \x01(\t\x12$\n\x06object\x18\x02 \x01(\x0b\x32\x14.quire.v1.ObjectInfo\x12\x12\n\nmoved_from\x18\x03 \x01(\t\"\x17\n\x15GetIndexStatusRequest\"]\n\x16GetIndexStatusResponse\x12\x0f\n\x07version\x18\x01 \x01(\x04\x12\x32\n\npartitions\x18\x02 \x03(\x0b\x32\x1e.quire.v1.IndexPartitionStatus\"\x9b\x03\n\x14IndexPartitionStatus\x12\n\n\x02id\x18\x01 \x01(\x04\x12!\n\x05range\x18\x02 \x01(\x0b\x32\x12.quire.v1.KeyRange\x12\x0f\n\x07\x62uilder\x18\x03 \x01(\x04\x12\x0f\n\x07standby\x18\x04 \x01(\x04\x12\r\n\x05state\x18\x05 \x01(\t\x12(\n\x04path\x18\x06 \x01(\x0b\x32\x1a.quire.v1.GenerationStatus\x12(\n\x04text\x18\x07 \x01(\x0b\x32\x1a.quire.v1.GenerationStatus\x12\x19\n\x11persisted_version\x18\x08 \x01(\x04\x12\x17\n\x0fstandby_version\x18\t \x01(\x04\x12\x14\n\x0cobject_count\x18\n \x01(\x04\x12\x14\n\x0cmemory_bytes\x18\x0b \x01(\x04\x12\x12\n\ndisk_bytes\x18\x0c \x01(\x04\x12\x17\n\x0ftokenized_count\x18\r \x01(\x04\x12\x15\n\rlast_recovery\x18\x0e \x01(\t\x12+\n\x08progress\x18\x0f \x01(\x0b\x32\x19.quire.v1.RebuildProgress\"w\n\x10GenerationStatus\x12\x0e\n\x06number\x18\x01 \x01(\x04\x12\x0c\n\x04\x66rom\x18\x02 \x01(\x04\x12\x0f\n\x07through\x18\x03 \x01(\x04\x12\x0e\n\x06lag_ms\x18\x04 \x01(\x04\x12$\n\x05stamp\x18\x05 \x03(\x0b\x32\x15.quire.v1.SourceStamp\";\n\x0bSourceStamp\x12\r\n\x05shard\x18\x01 \x01(\x04\x12\x0c\n\x04node\x18\x02 \x01(\x04\x12\x0f\n\x07through\x18\x03 \x01(\x04\"P\n\x0fRebuildProgress\x12\x12\n\ndone_count\x18\x01 \x01(\x04\x12\x13\n\x0btotal_count\x18\x02 \x01(\x04\x12\x14\n\x0cremaining_ms\x18\x03 \x01(\x04\"\x14\n\x12\x44ropIndexesRequest\"\x15\n\x13\x44ropIndexesResponse\"\x17\n\x15RebuildIndexesRequest\"\x18\n\x16RebuildIndexesResponse*i\n\x0bSearchOrder\x12\x1c\n\x18SEARCH_ORDER_UNSPECIFIED\x10\x00\x12\x1d\n\x19SEARCH_ORDER_NEWEST_FIRST\x10\x01\x12\x1d\n\x19SEARCH_ORDER_OLDEST_FIRST\x10\x02\x32\xfc\x02\n\rSearchService\x12;\n\x06Search\x12\x17.quire.v1.SearchRequest\x1a\x18.quire.v1.SearchResponse\x12\x38\n\x05Watch\x12\x16.quire.v1.WatchRequest\x1a\x17.quire.v1.WatchResponse\x12S\n\x0eGetIndexStatus\x12\x1f.quire.v1.GetIndexStatusRequest\x1a .quire.v1.GetIndexStatusResponse\x12J\n\x0b\x44ropIndexes\x12\x1c.quire.v1.DropIndexesRequest\x1a\x1d.quire.v1.DropIndexesResponse\x12S\n\x0eRebuildIndexes\x12\x1f.quire.v1.RebuildIndexesRequest\x1a .quire.v1.RebuildIndexesResponseB7Z5github.com/palisade-docs/quire/proto/quire/v1;quirev1b\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n\x15quire/v1/search.proto\x12\x08quire.v1\x1a\x14quire/v1/quire.proto\"\xa0\x02\n\rSearchRequest\x12\x0e\n\x04path\x18\x01 \x01(\tH\x00\x12\x10\n\x06prefix\x18\x02 \x01(\tH\x00\x12\x0e\n\x04text\x18\x03 \x01(\tH\x00\x12\r\n\x05scope\x18\x04 \x01(\t\x12\x13\n\x0bmin_version\x18\x05 \x01(\x04\x12\x13\n\x0bmax_wait_ms\x18\x06 \x01(\x04\x12\r\n\x05limit\x18\x07 \x01(\r\x12\x12\n\npage_token\x18\x08 \x01(\x0c\x12\x15\n\rwith_snippets\x18\t \x01(\x08\x12\x13\n\x0b\x65xact_scope\x18\n \x01(\x08\x12&\n\x06\x66ilter\x18\x0b \x01(\x0b\x32\x16.quire.v1.SearchFilter\x12$\n\x05order\x18\x0c \x01(\x0e\x32\x15.quire.v1.SearchOrderB\x07\n\x05query\"\x97\x02\n\x0cSearchFilter\x12\x15\n\rcontent_types\x18\x01 \x03(\t\x12\x10\n\x08min_size\x18\x02 \x01(\x04\x12\x15\n\x08max_size\x18\x03 \x01(\x04H\x00\x88\x01\x01\x12\x19\n\x11modified_since_ms\x18\x04 \x01(\x04\x12\x1f\n\x12modified_before_ms\x18\x05 \x01(\x04H\x01\x88\x01\x01\x12\x36\n\x08metadata\x18\x06 \x03(\x0b\x32$.quire.v1.SearchFilter.MetadataEntry\x1a/\n\rMetadataEntry\x12\x0b\n\x03key\x18\x01 \x01(\t\x12\r\n\x05value\x18\x02 \x01(\t:\x02\x38\x01\x42\x0b\n\t_max_sizeB\x15\n\x13_modified_before_ms\"\x9c\x02\n\x0eSearchResponse\x12\x0f\n\x07version\x18\x01 \x01(\x04\x12\r\n\x05total\x18\x02 \x01(\x04\x12\x13\n\x0btotal_bytes\x18\x03 \x01(\x04\x12!\n\x04hits\x18\x04 \x03(\x0b\x32\x13.quire.v1.SearchHit\x12\x17\n\x0fnext_page_token\x18\x05 \x01(\x0c\x12\x11\n\tunindexed\x18\x06 \x01(\x04\x12L\n\x13unindexed_by_reason\x18\x07 \x03(\x0b\x32/.quire.v1.SearchResponse.UnindexedByReasonEntry\x1a\x38\n\x16UnindexedByReasonEntry\x12\x0b\n\x03key\x18\x01 \x01(\t\x12\r\n\x05value\x18\x02 \x01(\x04:\x02\x38\x01\"\x97\x01\n\tSearchHit\x12\x0b\n\x03key\x18\x01 \x01(\t\x12\x0c\n\x04size\x18\x02 \x01(\x04\x12\x0f\n\x07version\x18\x03 \x01(\x04\x12\r\n\x05score\x18\x04 \x01(\x01\x12\x0f\n\x07snippet\x18\x05 \x01(\t\x12\'\n\nhighlights\x18\x06 \x03(\x0b\x32\x13.quire.v1.Highlight\x12\x15\n\rwrite_time_ms\x18\x07 \x01(\x04\"\'\n\tHighlight\x12\r\n\x05start\x18\x01 \x01(\r\x12\x0b\n\x03\x65nd\x18\x02 \x01(\r\"\xb8\x01\n\x0cWatchRequest\x12\x0e\n\x06prefix\x18\x01 \x01(\t\x12\r\n\x05\x61\x66ter\x18\x02 \x01(\x04\x12\x13\n\x0bmax_wait_ms\x18\x03 \x01(\x04\x12\x1a\n\x12max_response_bytes\x18\x04 \x01(\r\x12\x11\n\tstart_key\x18\x05 \x01(\t\x12\x17\n\x0fignores_restore\x18\x46 \x01(\x08\x12\x17\n\x0fincludes_hidden\x18G \x01(\x08\x12\x13\n\x0bread_ticket\x18R \x01(\x0c\"\x81\x01\n\rWatchResponse\x12\x32\n\x0ctransactions\x18\x01 \x03(\x0b\x32\x1c.quire.v1.WatchedTransaction\x12\x0f\n\x07through\x18\x02 \x01(\x04\x12\x16\n\x0enext_start_key\x18\x03 \x01(\t\x12\x13\n\x0bread_ticket\x18R \x01(\x0c\"l\n\x12WatchedTransaction\x12\x0f\n\x07version\x18\x01 \x01(\x04\x12!\n\x07\x63hanges\x18\x02 \x03(\x0b\x32\x10.quire.v1.Change\x12\x0f\n\x07time_ms\x18\x03 \x01(\x04\x12\x11\n\tprincipal\x18\x04 \x01(\t\"O\n\x06\x43hange\x12\x0b\n\x03key\x18\x01 \x01(\t\x12$\n\x06object\x18\x02 \x01(\x0b\x32\x14.quire.v1.ObjectInfo\x12\x12\n\nmoved_from\x18\x03 \x01(\t\"\x17\n\x15GetIndexStatusRequest\"]\n\x16GetIndexStatusResponse\x12\x0f\n\x07version\x18\x01 \x01(\x04\x12\x32\n\npartitions\x18\x02 \x03(\x0b\x32\x1e.quire.v1.IndexPartitionStatus\"\x9b\x03\n\x14IndexPartitionStatus\x12\n\n\x02id\x18\x01 \x01(\x04\x12!\n\x05range\x18\x02 \x01(\x0b\x32\x12.quire.v1.KeyRange\x12\x0f\n\x07\x62uilder\x18\x03 \x01(\x04\x12\x0f\n\x07standby\x18\x04 \x01(\x04\x12\r\n\x05state\x18\x05 \x01(\t\x12(\n\x04path\x18\x06 \x01(\x0b\x32\x1a.quire.v1.GenerationStatus\x12(\n\x04text\x18\x07 \x01(\x0b\x32\x1a.quire.v1.GenerationStatus\x12\x19\n\x11persisted_version\x18\x08 \x01(\x04\x12\x17\n\x0fstandby_version\x18\t \x01(\x04\x12\x14\n\x0cobject_count\x18\n \x01(\x04\x12\x14\n\x0cmemory_bytes\x18\x0b \x01(\x04\x12\x12\n\ndisk_bytes\x18\x0c \x01(\x04\x12\x17\n\x0ftokenized_count\x18\r \x01(\x04\x12\x15\n\rlast_recovery\x18\x0e \x01(\t\x12+\n\x08progress\x18\x0f \x01(\x0b\x32\x19.quire.v1.RebuildProgress\"w\n\x10GenerationStatus\x12\x0e\n\x06number\x18\x01 \x01(\x04\x12\x0c\n\x04\x66rom\x18\x02 \x01(\x04\x12\x0f\n\x07through\x18\x03 \x01(\x04\x12\x0e\n\x06lag_ms\x18\x04 \x01(\x04\x12$\n\x05stamp\x18\x05 \x03(\x0b\x32\x15.quire.v1.SourceStamp\";\n\x0bSourceStamp\x12\r\n\x05shard\x18\x01 \x01(\x04\x12\x0c\n\x04node\x18\x02 \x01(\x04\x12\x0f\n\x07through\x18\x03 \x01(\x04\"P\n\x0fRebuildProgress\x12\x12\n\ndone_count\x18\x01 \x01(\x04\x12\x13\n\x0btotal_count\x18\x02 \x01(\x04\x12\x14\n\x0cremaining_ms\x18\x03 \x01(\x04\"\x14\n\x12\x44ropIndexesRequest\"\x15\n\x13\x44ropIndexesResponse\"\x17\n\x15RebuildIndexesRequest\"\x18\n\x16RebuildIndexesResponse*i\n\x0bSearchOrder\x12\x1c\n\x18SEARCH_ORDER_UNSPECIFIED\x10\x00\x12\x1d\n\x19SEARCH_ORDER_NEWEST_FIRST\x10\x01\x12\x1d\n\x19SEARCH_ORDER_OLDEST_FIRST\x10\x02\x32\xfc\x02\n\rSearchService\x12;\n\x06Search\x12\x17.quire.v1.SearchRequest\x1a\x18.quire.v1.SearchResponse\x12\x38\n\x05Watch\x12\x16.quire.v1.WatchRequest\x1a\x17.quire.v1.WatchResponse\x12S\n\x0eGetIndexStatus\x12\x1f.quire.v1.GetIndexStatusRequest\x1a .quire.v1.GetIndexStatusResponse\x12J\n\x0b\x44ropIndexes\x12\x1c.quire.v1.DropIndexesRequest\x1a\x1d.quire.v1.DropIndexesResponse\x12S\n\x0eRebuildIndexes\x12\x1f.quire.v1.RebuildIndexesRequest\x1a .quire.v1.RebuildIndexesResponseB7Z5github.com/palisade-docs/quire/proto/quire/v1;quirev1b\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
@@ -37,8 +37,8 @@ if not _descriptor._USE_C_DESCRIPTORS:
   _globals['_SEARCHFILTER_METADATAENTRY']._serialized_options = b'8\001'
   _globals['_SEARCHRESPONSE_UNINDEXEDBYREASONENTRY']._loaded_options = None
   _globals['_SEARCHRESPONSE_UNINDEXEDBYREASONENTRY']._serialized_options = b'8\001'
-  _globals['_SEARCHORDER']._serialized_start=2473
-  _globals['_SEARCHORDER']._serialized_end=2578
+  _globals['_SEARCHORDER']._serialized_start=2516
+  _globals['_SEARCHORDER']._serialized_end=2621
   _globals['_SEARCHREQUEST']._serialized_start=58
   _globals['_SEARCHREQUEST']._serialized_end=346
   _globals['_SEARCHFILTER']._serialized_start=349
@@ -54,33 +54,33 @@ if not _descriptor._USE_C_DESCRIPTORS:
   _globals['_HIGHLIGHT']._serialized_start=1071
   _globals['_HIGHLIGHT']._serialized_end=1110
   _globals['_WATCHREQUEST']._serialized_start=1113
-  _globals['_WATCHREQUEST']._serialized_end=1276
-  _globals['_WATCHRESPONSE']._serialized_start=1278
-  _globals['_WATCHRESPONSE']._serialized_end=1386
-  _globals['_WATCHEDTRANSACTION']._serialized_start=1388
-  _globals['_WATCHEDTRANSACTION']._serialized_end=1496
-  _globals['_CHANGE']._serialized_start=1498
-  _globals['_CHANGE']._serialized_end=1577
-  _globals['_GETINDEXSTATUSREQUEST']._serialized_start=1579
-  _globals['_GETINDEXSTATUSREQUEST']._serialized_end=1602
-  _globals['_GETINDEXSTATUSRESPONSE']._serialized_start=1604
-  _globals['_GETINDEXSTATUSRESPONSE']._serialized_end=1697
-  _globals['_INDEXPARTITIONSTATUS']._serialized_start=1700
-  _globals['_INDEXPARTITIONSTATUS']._serialized_end=2111
-  _globals['_GENERATIONSTATUS']._serialized_start=2113
-  _globals['_GENERATIONSTATUS']._serialized_end=2232
-  _globals['_SOURCESTAMP']._serialized_start=2234
-  _globals['_SOURCESTAMP']._serialized_end=2293
-  _globals['_REBUILDPROGRESS']._serialized_start=2295
-  _globals['_REBUILDPROGRESS']._serialized_end=2375
-  _globals['_DROPINDEXESREQUEST']._serialized_start=2377
-  _globals['_DROPINDEXESREQUEST']._serialized_end=2397
-  _globals['_DROPINDEXESRESPONSE']._serialized_start=2399
-  _globals['_DROPINDEXESRESPONSE']._serialized_end=2420
-  _globals['_REBUILDINDEXESREQUEST']._serialized_start=2422
-  _globals['_REBUILDINDEXESREQUEST']._serialized_end=2445
-  _globals['_REBUILDINDEXESRESPONSE']._serialized_start=2447
-  _globals['_REBUILDINDEXESRESPONSE']._serialized_end=2471
-  _globals['_SEARCHSERVICE']._serialized_start=2581
-  _globals['_SEARCHSERVICE']._serialized_end=2961
+  _globals['_WATCHREQUEST']._serialized_end=1297
+  _globals['_WATCHRESPONSE']._serialized_start=1300
+  _globals['_WATCHRESPONSE']._serialized_end=1429
+  _globals['_WATCHEDTRANSACTION']._serialized_start=1431
+  _globals['_WATCHEDTRANSACTION']._serialized_end=1539
+  _globals['_CHANGE']._serialized_start=1541
+  _globals['_CHANGE']._serialized_end=1620
+  _globals['_GETINDEXSTATUSREQUEST']._serialized_start=1622
+  _globals['_GETINDEXSTATUSREQUEST']._serialized_end=1645
+  _globals['_GETINDEXSTATUSRESPONSE']._serialized_start=1647
+  _globals['_GETINDEXSTATUSRESPONSE']._serialized_end=1740
+  _globals['_INDEXPARTITIONSTATUS']._serialized_start=1743
+  _globals['_INDEXPARTITIONSTATUS']._serialized_end=2154
+  _globals['_GENERATIONSTATUS']._serialized_start=2156
+  _globals['_GENERATIONSTATUS']._serialized_end=2275
+  _globals['_SOURCESTAMP']._serialized_start=2277
+  _globals['_SOURCESTAMP']._serialized_end=2336
+  _globals['_REBUILDPROGRESS']._serialized_start=2338
+  _globals['_REBUILDPROGRESS']._serialized_end=2418
+  _globals['_DROPINDEXESREQUEST']._serialized_start=2420
+  _globals['_DROPINDEXESREQUEST']._serialized_end=2440
+  _globals['_DROPINDEXESRESPONSE']._serialized_start=2442
+  _globals['_DROPINDEXESRESPONSE']._serialized_end=2463
+  _globals['_REBUILDINDEXESREQUEST']._serialized_start=2465
+  _globals['_REBUILDINDEXESREQUEST']._serialized_end=2488
+  _globals['_REBUILDINDEXESRESPONSE']._serialized_start=2490
+  _globals['_REBUILDINDEXESRESPONSE']._serialized_end=2514
+  _globals['_SEARCHSERVICE']._serialized_start=2624
+  _globals['_SEARCHSERVICE']._serialized_end=3004
 # @@protoc_insertion_point(module_scope)

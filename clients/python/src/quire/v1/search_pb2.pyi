@@ -120,7 +120,7 @@ class Highlight(_message.Message):
     def __init__(self, start: _Optional[int] = ..., end: _Optional[int] = ...) -> None: ...
 
 class WatchRequest(_message.Message):
-    __slots__ = ("prefix", "after", "max_wait_ms", "max_response_bytes", "start_key", "ignores_restore", "includes_hidden")
+    __slots__ = ("prefix", "after", "max_wait_ms", "max_response_bytes", "start_key", "ignores_restore", "includes_hidden", "read_ticket")
     PREFIX_FIELD_NUMBER: _ClassVar[int]
     AFTER_FIELD_NUMBER: _ClassVar[int]
     MAX_WAIT_MS_FIELD_NUMBER: _ClassVar[int]
@@ -128,6 +128,7 @@ class WatchRequest(_message.Message):
     START_KEY_FIELD_NUMBER: _ClassVar[int]
     IGNORES_RESTORE_FIELD_NUMBER: _ClassVar[int]
     INCLUDES_HIDDEN_FIELD_NUMBER: _ClassVar[int]
+    READ_TICKET_FIELD_NUMBER: _ClassVar[int]
     prefix: str
     after: int
     max_wait_ms: int
@@ -135,17 +136,20 @@ class WatchRequest(_message.Message):
     start_key: str
     ignores_restore: bool
     includes_hidden: bool
-    def __init__(self, prefix: _Optional[str] = ..., after: _Optional[int] = ..., max_wait_ms: _Optional[int] = ..., max_response_bytes: _Optional[int] = ..., start_key: _Optional[str] = ..., ignores_restore: _Optional[bool] = ..., includes_hidden: _Optional[bool] = ...) -> None: ...
+    read_ticket: bytes
+    def __init__(self, prefix: _Optional[str] = ..., after: _Optional[int] = ..., max_wait_ms: _Optional[int] = ..., max_response_bytes: _Optional[int] = ..., start_key: _Optional[str] = ..., ignores_restore: _Optional[bool] = ..., includes_hidden: _Optional[bool] = ..., read_ticket: _Optional[bytes] = ...) -> None: ...
 
 class WatchResponse(_message.Message):
-    __slots__ = ("transactions", "through", "next_start_key")
+    __slots__ = ("transactions", "through", "next_start_key", "read_ticket")
     TRANSACTIONS_FIELD_NUMBER: _ClassVar[int]
     THROUGH_FIELD_NUMBER: _ClassVar[int]
     NEXT_START_KEY_FIELD_NUMBER: _ClassVar[int]
+    READ_TICKET_FIELD_NUMBER: _ClassVar[int]
     transactions: _containers.RepeatedCompositeFieldContainer[WatchedTransaction]
     through: int
     next_start_key: str
-    def __init__(self, transactions: _Optional[_Iterable[_Union[WatchedTransaction, _Mapping]]] = ..., through: _Optional[int] = ..., next_start_key: _Optional[str] = ...) -> None: ...
+    read_ticket: bytes
+    def __init__(self, transactions: _Optional[_Iterable[_Union[WatchedTransaction, _Mapping]]] = ..., through: _Optional[int] = ..., next_start_key: _Optional[str] = ..., read_ticket: _Optional[bytes] = ...) -> None: ...
 
 class WatchedTransaction(_message.Message):
     __slots__ = ("version", "changes", "time_ms", "principal")
