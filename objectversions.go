@@ -23,7 +23,7 @@ type ObjectVersion struct {
 	IsErased bool
 	// WasVisible is set if an erased write is known to have been an S3 version or delete marker, unlike that of Tx.DeleteWithoutMarker.
 	WasVisible bool
-	// LastVersion is set by ScanVersions: the last version, up to its snapshot, with this state of the key.
+	// LastVersion is set by ScanVersions: the last version, up to its snapshot, with this state of the key, or the start of the restore that replaced it.
 	// Read the object there, because Version may precede the history.
 	LastVersion Version
 	// MovedFrom is empty unless a move wrote the key, from a source within the prefix of the caller's token.

@@ -212,9 +212,18 @@ func (n *Node) startComponents(env environment.Environment, fence *membership.Fe
 	n.deferClose(aggregator.Close)
 	n.aggregator.Store(aggregator)
 	env.Metrics.MustRegister(clusterCollector{isLeader: n.isLeader, controller: controllerClient})
+	history := historyservice.New(commitGateway, shards, routingEnv.View)
+	n.tasks.StartPeriodic(historyservice.VersioningTimeInterval, func(ctx context.Context) {
+		if !n.isLeader() {
+			return
+		}
+		if err := history.CommitVersioningTimes(ctx); err != nil && ctx.Err() == nil {
+			n.config.Logger.Info("the start times of versioned buckets will be checked again", "error", err)
+		}
+	})
 	n.public.SetBackend(&publicapi.Backend{
 		Gateway: commitGateway, Client: controllerClient, Registry: tokens, Aggregator: aggregator, NodeID: env.NodeID, View: routingEnv.View,
-		Service:      historyservice.New(commitGateway, shards, routingEnv.View),
+		Service:      history,
 		ActionLog:    actionlog.New(commitGateway, shards, routingEnv, actionlog.NewSpool(env.FS, env.Disk, n.getPath(actionDirectory), env.Logger)),
 		Erasures:     garbage,
 		UsageService: usageservice.New(commitGateway, shards),

@@ -17,6 +17,17 @@ The objects that were replaced before the versioning, and had not yet expired, t
 A change of that duration moves the horizon without a former duration, so a sweep that is running then erases nothing under the rule. A longer one can make rows readable again that no sweep had reached.
 
 Replicas must agree on the horizon: otherwise a revert could copy a row from one whose chunks the others have released. So only a commit with a marker of cluster version 7 stores the time.
-**A bucket that was versioned earlier keeps the bug**, since no replica has that time.
 
-**Tests.** `TestVersioningExtendsNoEarlierHistory`, `TestRestoreKeepsTheStartOfTheVersioning`, `TestChangeOfARetentionStopsTheRunningSweepOfHistoryBeforeTheVersioning`, and `TestKnownIssueVersioningFromBeforeTheUpgradeExtendsEarlierHistory` for the remainder.
+**Buckets that were versioned earlier**, or restored from an earlier backup, have the version of their start and no time. But any time between the last row before that version and the first one after it has the same effect.
+Every 5 minutes the leader looks for such rules, reads those two times, and commits one. That costs one pass over each such bucket's rows.
+
+| Time to supply | Against |
+|---|---|
+| That of the finalization, with a horizon by version | A time before the start would resolve to a later state, since the horizon's time stays behind |
+| That of the first versioned write | The times between the start and that write would be refused |
+| 1 ms after the last earlier row | With a commit time that stands still, it expires versioned writes |
+| **The lower of the last two** | Earlier rows of the same millisecond as a versioned one stay |
+
+A rule whose start version is that of a restore's own commit gets no time, since its versioned rows would count as earlier.
+
+**Tests.** `TestVersioningExtendsNoEarlierHistory`, `TestRestoreKeepsTheStartOfTheVersioning`, `TestChangeOfARetentionStopsTheRunningSweepOfHistoryBeforeTheVersioning`, `TestVersioningFromBeforeTheUpgradeExtendsNoEarlierHistory` and `TestSuppliedStartTimeExpiresNoVersionedWriteOfTheSameTime`.

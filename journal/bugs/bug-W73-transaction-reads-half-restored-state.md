@@ -20,7 +20,16 @@ That read failed if the restored object had been erased, so a tester got 503 fro
 **Single gets**, from 0.7.0. A get or revert of one key that stated a version within a restore found any object, so a loop of them read the half-restored prefix. It now finds only an entry of `versions`: an object that this
 version has written, or that the next replaces (`TestSingleGetWithinAnEndedRestoreFindsOnlyAListedVersion`). A first form applied that to whole restores too, and refused their objects, which report their original versions. Those replace nothing, so they need no rule.
 
-**What remains.** The objects of two adjacent commits of the restore are readable at one version. One version is both the write of a restored object and the last of a replaced one,
-and `versions` lists both, so no rule can refuse the pair and keep each entry readable.
+**Adjacent commits.** One version was both the write of a restored object and the last of a replaced one, so single gets read both, and a restore of two commits as a whole. No rule could refuse the pair while `ScanVersions` named
+that version for both. From cluster version 7 it names the start of the restore for the replaced object, and a version within the restore serves only restored ones.
+
+| Option | Against |
+|---|---|
+| An empty commit after each one of the restore | It serializes the restore, and fixes no earlier one |
+| Name the replaced object's own version | After a forced recovery, that may be unreadable |
+| **Name the start of the restore** | `last_version + 1` is then no write of the key. The S3 gateway's search for a successor falls back to a linear scan there |
+
+**What remains.** If a retention begins or a purge commits during the restore, its start is unreadable. The replaced object then keeps its last version within the restore, since it would otherwise be lost, and the pair is readable.
+So it is before `finalize-upgrade`, when a node of 0.6.0 may have listed the versions.
 
 **Test.** `TestSnapshotWithinAnEndedRestoreReadsNoPartOfIt`. The testers' scripts `gets-serve-half-restored-state` and `retried-transaction-reads-half-restored-state` pass.

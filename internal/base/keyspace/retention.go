@@ -62,3 +62,29 @@ func ParsePurgeBoundKey(key string) (version Version, timeMs uint64, isValid boo
 	_, err := fmt.Sscan(fields, &version, &timeMs)
 	return version, timeMs, err == nil
 }
+
+// VersioningTimePrefix starts keys that never exist. The delete of one supplies a VersioningTime. It requires cluster version 7.
+const VersioningTimePrefix = retentionPrefix + "since/"
+
+// VersioningTime divides the history of a bucket from before its versioning, which began at Version, from the later one.
+type VersioningTime struct {
+	BucketPrefix string
+	Version      Version
+	TimeMs       uint64
+}
+
+// FormatKey returns a key under VersioningTimePrefix.
+func (v VersioningTime) FormatKey() string {
+	return fmt.Sprintf("%s%d %d/%s", VersioningTimePrefix, v.Version, v.TimeMs, v.BucketPrefix)
+}
+
+// ParseVersioningTimeKey is the inverse of FormatKey.
+func ParseVersioningTimeKey(key string) (parsed VersioningTime, isValid bool) {
+	fields, hasPrefix := strings.CutPrefix(key, VersioningTimePrefix)
+	if !hasPrefix {
+		return parsed, false
+	}
+	fields, parsed.BucketPrefix, _ = strings.Cut(fields, "/")
+	_, err := fmt.Sscan(fields, &parsed.Version, &parsed.TimeMs)
+	return parsed, err == nil
+}

@@ -44,6 +44,8 @@ func (r Reader) RunQuery(keyRange keyspace.Range, query *retentionpb.Query) (res
 		result, err = r.scanWrites(keyRange, query.Through, kind.WriteScan)
 	case *retentionpb.Query_ExportsAfter:
 		result, err = r.exportArchive(keyRange, kind.ExportsAfter, query.Through)
+	case *retentionpb.Query_TimesAround:
+		result, err = r.findTimesAround(keyRange, kind.TimesAround, query.Through)
 	default:
 		result, err = r.resolveTime(keyRange, query.GetResolveTimeMs(), query.Through)
 	}

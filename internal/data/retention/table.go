@@ -144,6 +144,9 @@ func (t *Table) applyMutation(mutation object.Mutation, source *object.Commit) {
 	if erasure, isErasure := keyspace.ParseErasureKey(mutation.Key, commit.Version); isErasure {
 		t.erasures.addErasure(erasure, commit)
 	}
+	if start, isStart := keyspace.ParseVersioningTimeKey(mutation.Key); isStart {
+		t.applyVersioningStart(start, commit.TimeMs)
+	}
 	prefix, isRequired := strings.CutPrefix(mutation.Key, keyspace.RetentionRulePrefix)
 	isRule := isRequired
 	if !isRequired {

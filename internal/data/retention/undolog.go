@@ -36,6 +36,8 @@ func (t *Table) beginUndoRecord(key string, version keyspace.Version) *retention
 		record.Prefix = strings.Clone(prefix)
 	} else if prefix, isVersioning := keyspace.ParseVersioningRuleKey(key); isVersioning {
 		record.Prefix = strings.Clone(prefix)
+	} else if start, isStart := keyspace.ParseVersioningTimeKey(key); isStart {
+		record.Prefix = strings.Clone(start.BucketPrefix)
 	} else if !record.IsImportStep {
 		return nil
 	}

@@ -91,8 +91,10 @@ func (r Reader) listBoundedEvents(key string, startVersion, through keyspace.Ver
 		lastVersion = min(next.version-1, through)
 	}
 	result, err := r.listEvents(key, startVersion, limit)
+	// Without a retention, the result has only the current object.
+	covered, _ := r.Table.findCoverage(GetKeyRange(key), r.NowMs)
 	for _, event := range result.GetEvents() {
-		event.LastVersion, lastVersion = lastVersion, event.Version-1
+		event.LastVersion, event.HorizonVersion, lastVersion = lastVersion, covered.Version, event.Version-1
 	}
 	return result, err
 }

@@ -11,8 +11,12 @@ import (
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
-// ScanVersions returns one page of the writes of a key or prefix.
-func (s *Service) ScanVersions(ctx context.Context, request *quirev1.ScanVersionsRequest) (*quirev1.ScanVersionsResponse, error) {
+// RestoreFinder returns the start of the restore within which key may not be read at version, or 0.
+type RestoreFinder func(ctx context.Context, key string, version keyspace.Version) (keyspace.Version, error)
+
+// ScanVersions returns one page of the writes of a key or prefix. The last version of an object that a restore has replaced
+// is the start of that restore, unless the history begins later.
+func (s *Service) ScanVersions(ctx context.Context, request *quirev1.ScanVersionsRequest, findRestoreStart RestoreFinder) (*quirev1.ScanVersionsResponse, error) {
 	keyRange, err := selectRange(request.Key, request.Prefix)
 	switch {
 	case err != nil:
@@ -35,6 +39,11 @@ func (s *Service) ScanVersions(ctx context.Context, request *quirev1.ScanVersion
 		return nil, err
 	}
 	for _, event := range result.Events {
+		if restoreStart, err := findRestoreStart(ctx, event.Key, event.LastVersion); err != nil {
+			return nil, err
+		} else if restoreStart != 0 && !event.IsDelete && restoreStart >= max(event.Version, event.HorizonVersion) {
+			event.LastVersion = restoreStart
+		}
 		if event.LastVersion, err = s.gateway.FindAcceptedVersion(ctx, event.LastVersion); err != nil {
 			return nil, err
 		}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/base/release"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/data/retention"
@@ -122,8 +123,22 @@ func getObjectKey(request any) string {
 	return body.GetKey()
 }
 
-// isListedVersion reports whether key has an object at version that the next commit replaces, or, if acceptsOwnVersion, that version has written.
-// A list of versions names no other version within a restore. A restore writes each key once, so the former objects are all of the state before it.
+// isReplacedAtStart reports whether the objects that the restore of fence has replaced are listed with its start as their last version.
+func (b *Backend) isReplacedAtStart(fence *topologypb.RestoreFence) bool {
+	return fence.Prefix != "" && fence.EndVersion != 0 && topology.GetClusterVersion(b.View.GetState().Map.ClusterMap) >= release.ClusterVersion7
+}
+
+// findRestoreStart is a historyservice.RestoreFinder.
+func (b *Backend) findRestoreStart(ctx context.Context, key string, version keyspace.Version) (keyspace.Version, error) {
+	fence, err := b.findRestoreFence(ctx, &quirev1.ReadBodyRequest{Key: key}, version)
+	if fence == nil || !b.isReplacedAtStart(fence) {
+		return 0, err
+	}
+	return fence.StartVersion, nil
+}
+
+// isListedVersion reports whether a list of versions names version for the object of key: version has written it, if acceptsOwnVersion,
+// or the next commit replaces it and the start of fence cannot stand in. A restore writes each key once, so the former objects are all of its result.
 func (b *Backend) isListedVersion(ctx context.Context, fence *topologypb.RestoreFence, key string, version keyspace.Version, acceptsOwnVersion bool) (bool, error) {
 	readObject := func(snapshot keyspace.Version) (*quirev1.ObjectInfo, error) {
 		response, err := b.Read(ctx, &quirev1.ReadRequest{Snapshot: snapshot, ReadOnly: true, Gets: []*quirev1.Get{{Key: key}}})
@@ -136,6 +151,15 @@ func (b *Backend) isListedVersion(ctx context.Context, fence *topologypb.Restore
 		// A whole restore replaces no object, and its objects report their original versions.
 		if current, err := readObject(version); current == nil || current.Version >= version || fence.Prefix == "" {
 			return current != nil, err
+		}
+	}
+	if b.isReplacedAtStart(fence) {
+		if former, err := readObject(fence.StartVersion); err != nil && !errcode.Has(err, errcode.SnapshotTooOld) {
+			return false, err
+		} else if former != nil {
+			if current, err := readObject(version); err != nil || current.GetVersion() == former.Version {
+				return false, err
+			}
 		}
 	}
 	next, err := readObject(version + 1)

@@ -3,9 +3,13 @@ package publicapi_test
 import (
 	"errors"
 	"net/http"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/base/release"
+	"github.com/palisade-docs/quire/internal/node"
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
 )
 
@@ -39,8 +43,19 @@ func TestOnlyAWholeRestoreRefusesChangesOfPolicies(t *testing.T) {
 	})
 }
 
+func runAtClusterVersion(t *testing.T, clusterVersion release.ClusterVersion, test func(*fixture)) {
+	setVersion := func(_ int, config *node.Config) { config.InitialClusterVersion = clusterVersion }
+	runWithCluster(t, testcluster.Options{NodeCount: 1, ConfigureNode: setVersion}, test)
+}
+
 func TestSnapshotWithinAnEndedRestoreReadsNoPartOfIt(t *testing.T) {
-	runWithCluster(t, testcluster.Options{NodeCount: 1}, func(f *fixture) {
+	checkSnapshotWithinRestore(t, release.ClusterVersion6, nil)
+	checkSnapshotWithinRestore(t, release.ClusterVersion7, quire.ErrSnapshotTooOld)
+}
+
+// checkSnapshotWithinRestore expects replacedErr for the object that the commit after the snapshot replaces.
+func checkSnapshotWithinRestore(t *testing.T, clusterVersion release.ClusterVersion, replacedErr error) {
+	runAtClusterVersion(t, clusterVersion, func(f *fixture) {
 		ctx, restorer := f.Context(), f.cluster.Connect()
 		restorer.IgnoreRestoreFences()
 		f.putText("acme/second", "replaced")
@@ -60,7 +75,7 @@ func TestSnapshotWithinAnEndedRestoreReadsNoPartOfIt(t *testing.T) {
 		// A retry of Transact and a client of release 0.5.0 send the same request.
 		given := f.root.Begin(quire.AtSnapshot(written.Version))
 		_, err = given.Get(ctx, "acme/second")
-		f.requireNoError(err)
+		f.expectError("the get of a replaced object", err, replacedErr)
 		_, err = given.Get(ctx, "acme/first")
 		f.expectError("the get of a restored object after that of a replaced one", err, quire.ErrSnapshotTooOld)
 		_, err = f.root.ReadAt(ctx, written.Version, quire.Reads{Stats: []string{"acme/first", "acme/second"}})
@@ -71,30 +86,63 @@ func TestSnapshotWithinAnEndedRestoreReadsNoPartOfIt(t *testing.T) {
 }
 
 func TestSingleGetWithinAnEndedRestoreFindsOnlyAListedVersion(t *testing.T) {
-	runWithCluster(t, testcluster.Options{NodeCount: 1}, func(f *fixture) {
-		ctx, restorer := f.Context(), f.cluster.Connect()
-		restorer.IgnoreRestoreFences()
-		keys := []string{"acme/0", "acme/1", "acme/2", "acme/3"}
-		for _, key := range keys {
-			f.putText(key, "replaced")
-		}
-		_, err := f.root.BeginRestoreFence(ctx, "acme/", "backup")
-		f.requireNoError(err)
-		var versions []quire.Version
-		for _, key := range keys {
-			written, err := restorer.Put(ctx, key, []byte("restored"))
-			f.requireNoError(err)
-			versions = append(versions, written.Version)
-		}
-		_, err = f.root.EndRestoreFence(ctx, "acme/", "backup")
-		f.requireNoError(err)
-		// versions[1] is the write of acme/1, and the last version of the replaced acme/2.
-		for index, expected := range []error{quire.ErrSnapshotTooOld, nil, nil, quire.ErrSnapshotTooOld} {
-			_, readErr := f.root.ReadAt(ctx, versions[1], quire.Reads{Gets: keys[index : index+1]})
-			_, revertErr := f.root.Revert(ctx, keys[index], versions[1], quire.RevertInto("copy/"+keys[index]))
-			if !errors.Is(readErr, expected) || !errors.Is(revertErr, expected) {
-				f.Errorf("the get of %s returned %v, and its revert %v, expected %v", keys[index], readErr, revertErr, expected)
-			}
-		}
-	})
+	for name, test := range map[string]struct {
+		clusterVersion release.ClusterVersion
+		isRetainedLate bool
+		// replacedErr is that of acme/2 at the version before its restored object.
+		replacedErr error
+	}{
+		"finalized":                {release.ClusterVersion7, false, quire.ErrSnapshotTooOld},
+		"before the finalization":  {release.ClusterVersion6, false, nil},
+		"history begins within it": {release.ClusterVersion7, true, nil},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runAtClusterVersion(t, test.clusterVersion, func(f *fixture) {
+				ctx, restorer := f.Context(), f.cluster.Connect()
+				restorer.IgnoreRestoreFences()
+				keys := []string{"acme/0", "acme/1", "acme/2", "acme/3"}
+				for _, key := range keys {
+					f.putText(key, "replaced")
+				}
+				setRetention := func(isDue bool) {
+					if isDue {
+						_, err := f.root.SetRetention(ctx, "acme/", time.Hour)
+						f.requireNoError(err)
+					}
+				}
+				setRetention(!test.isRetainedLate)
+				_, err := f.root.BeginRestoreFence(ctx, "acme/", "backup")
+				f.requireNoError(err)
+				setRetention(test.isRetainedLate)
+				var versions []quire.Version
+				for _, key := range keys {
+					written, err := restorer.Put(ctx, key, []byte("restored"))
+					f.requireNoError(err)
+					versions = append(versions, written.Version)
+				}
+				_, err = f.root.EndRestoreFence(ctx, "acme/", "backup")
+				f.requireNoError(err)
+				f.putText("clock", "")
+				time.Sleep(5 * time.Minute)
+				// versions[1] is the write of acme/1, and the last state of the replaced acme/2.
+				for index, expected := range []error{quire.ErrSnapshotTooOld, nil, test.replacedErr, quire.ErrSnapshotTooOld} {
+					_, readErr := f.root.ReadAt(ctx, versions[1], quire.Reads{Gets: keys[index : index+1]})
+					_, revertErr := f.root.Revert(ctx, keys[index], versions[1], quire.RevertInto("copy/"+keys[index]))
+					if !errors.Is(readErr, expected) || !errors.Is(revertErr, expected) {
+						f.Errorf("the get of %s returned %v, and its revert %v, expected %v", keys[index], readErr, revertErr, expected)
+					}
+				}
+				var bodies []string
+				for listed, err := range f.root.ScanVersions(ctx, quire.VersionScan{Key: keys[2]}) {
+					f.requireNoError(err)
+					results, err := f.root.ReadAt(ctx, listed.LastVersion, quire.Reads{Gets: keys[2:3]})
+					f.requireNoError(err)
+					bodies = append(bodies, string(results.Gets[0].Body))
+				}
+				if !slices.Equal(bodies, []string{"restored", "replaced"}) {
+					f.Errorf("the last versions of %s have the bodies %q, expected the restored and the replaced one", keys[2], bodies)
+				}
+			})
+		})
+	}
 }

@@ -18,7 +18,7 @@ func (s *Server) routeHistoryMethods() {
 	routeMethod(s, api.ListRetentions, (*Backend).listRetentions)
 	s.objects.resolveTime = routeMethod(s, api.ResolveTime, (*Backend).resolveTime)
 	routeMethod(s, api.ListVersions, (*Backend).ListVersions)
-	routeMethod(s, api.ScanVersions, (*Backend).ScanVersions)
+	routeMethod(s, api.ScanVersions, (*Backend).scanVersions)
 	routeMethod(s, api.ListChanges, (*Backend).ListChanges)
 	routeMethod(s, api.ListWrites, (*Backend).ListWrites)
 	routeMethod(s, api.ListAdminActions, (*Backend).ListAdminActions)
@@ -26,6 +26,10 @@ func (s *Server) routeHistoryMethods() {
 	routeMethod(s, api.GetErasureStatus, (*Backend).getErasureStatus)
 	routeMethod(s, api.ExportHistory, (*Backend).ExportHistory)
 	routeMethod(s, api.ImportHistory, (*Backend).importHistory)
+}
+
+func (b *Backend) scanVersions(ctx context.Context, request *quirev1.ScanVersionsRequest) (*quirev1.ScanVersionsResponse, error) {
+	return b.ScanVersions(ctx, request, b.findRestoreStart)
 }
 
 // listRetentions needs either of the rights read and admin.

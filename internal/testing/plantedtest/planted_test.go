@@ -38,6 +38,11 @@ var defects = []defect{
 		"testing/retentiontest", "TestWatchNamesNoPurgedKeyAfterTheSweep", `precedes the purge`,
 	},
 	{
+		"start_versioning_after_a_versioned_write",
+		"gateway/historyservice/versioningstart.go", "min(lastEarlierTimeMs+1, firstLaterTimeMs)", "lastEarlierTimeMs + 1",
+		"testing/retentiontest", "TestSuppliedStartTimeExpiresNoVersionedWriteOfTheSameTime", `is outside the retention`,
+	},
+	{
 		"acknowledge_purge_within_lease",
 		"gateway/historyscope.go", "purgeLeaseDuration * 6 / 5", "0",
 		"testing/retentiontest", "TestEveryNodeRefusesAPurgedObjectAtOnce", `expected`,

@@ -26,19 +26,3 @@ func TestKnownIssuePurgeEndsAReadOfARetainedVersionBeforeTheUpgradeIsFinalized(t
 		}
 	})
 }
-
-func TestKnownIssueVersioningFromBeforeTheUpgradeExtendsEarlierHistory(t *testing.T) {
-	knownissue.ExpectFailure(t, "expected its expiry after 5 minutes")
-	runFixtureAtClusterVersion(t, 1, release.ClusterVersion6, func(f *fixture) {
-		f.setRetention("b/", 5*time.Minute)
-		version := f.putText("b/a", "replaced")
-		f.putText("b/a", "current")
-		time.Sleep(time.Second)
-		f.enableVersioning("b/", 24*time.Hour)
-		f.upgradeAndFinalize()
-		time.Sleep(10 * time.Minute)
-		if found, err := f.readTree(f.client, "b/", version); err == nil {
-			f.Fatalf("the version has the objects %q, expected its expiry after 5 minutes", found)
-		}
-	})
-}

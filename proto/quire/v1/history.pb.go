@@ -446,7 +446,7 @@ type ObjectVersion struct {
 	// Set by Delete.version. `object` then has only the key, the version and the metadata "s3:promotion".
 	Erased bool `protobuf:"varint,6,opt,name=erased,proto3" json:"erased,omitempty"`
 	// Only from ScanVersions: the last version, up to the snapshot, with this state of the key. Read it there,
-	// because the version of the write itself may precede the history.
+	// because the version of the write itself may precede the history. For an object that a restore replaced, it is the restore's start.
 	LastVersion uint64 `protobuf:"varint,7,opt,name=last_version,json=lastVersion,proto3" json:"last_version,omitempty"`
 	// The erased write is known to have been an S3 version or delete marker. It is false for a delete that its own commit
 	// erased, and may be for an erasure by release 0.5.0.

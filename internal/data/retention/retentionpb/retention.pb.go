@@ -320,7 +320,7 @@ type Rule struct {
 	VersioningStartVersion uint64 `protobuf:"varint,9,opt,name=versioning_start_version,json=versioningStartVersion,proto3" json:"versioning_start_version,omitempty"`
 	// That of an enclosing retention, which duration_ms includes too. It requires cluster version 6.
 	InheritedDurationMs uint64 `protobuf:"varint,10,opt,name=inherited_duration_ms,json=inheritedDurationMs,proto3" json:"inherited_duration_ms,omitempty"`
-	// The time of the commit that began the versioning, or 0 if that preceded cluster version 7. Earlier history lasts only
+	// The time of the commit that began the versioning, or a keyspace.VersioningTime, or 0 until then. Earlier history lasts only
 	// for the required and the inherited duration.
 	VersioningStartTimeMs uint64 `protobuf:"varint,11,opt,name=versioning_start_time_ms,json=versioningStartTimeMs,proto3" json:"versioning_start_time_ms,omitempty"`
 	// Only for a purge in a Table. Release 0.5.0 has none.
@@ -579,9 +579,11 @@ type Event struct {
 	// As in quire.v1.ObjectVersion.
 	WasVisible bool `protobuf:"varint,17,opt,name=was_visible,json=wasVisible,proto3" json:"was_visible,omitempty"`
 	// For version_scan: the version before the next write of the key, at most `through`.
-	LastVersion   uint64 `protobuf:"varint,14,opt,name=last_version,json=lastVersion,proto3" json:"last_version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LastVersion uint64 `protobuf:"varint,14,opt,name=last_version,json=lastVersion,proto3" json:"last_version,omitempty"`
+	// For version_scan: the version at which the history of the key begins. Release 0.6.0 states none.
+	HorizonVersion uint64 `protobuf:"varint,18,opt,name=horizon_version,json=horizonVersion,proto3" json:"horizon_version,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Event) Reset() {
@@ -698,6 +700,13 @@ func (x *Event) GetLastVersion() uint64 {
 	return 0
 }
 
+func (x *Event) GetHorizonVersion() uint64 {
+	if x != nil {
+		return x.HorizonVersion
+	}
+	return 0
+}
+
 // Query reads the history of a range at a replica that is complete through `through`.
 type Query struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -718,6 +727,7 @@ type Query struct {
 	//	*Query_ExportsAfter
 	//	*Query_WriteScan
 	//	*Query_VersionScan
+	//	*Query_TimesAround
 	Kind          isQuery_Kind `protobuf_oneof:"kind"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -858,6 +868,15 @@ func (x *Query) GetVersionScan() *VersionScan {
 	return nil
 }
 
+func (x *Query) GetTimesAround() uint64 {
+	if x != nil {
+		if x, ok := x.Kind.(*Query_TimesAround); ok {
+			return x.TimesAround
+		}
+	}
+	return 0
+}
+
 type isQuery_Kind interface {
 	isQuery_Kind()
 }
@@ -895,6 +914,11 @@ type Query_VersionScan struct {
 	VersionScan *VersionScan `protobuf:"bytes,15,opt,name=version_scan,json=versionScan,proto3,oneof"`
 }
 
+type Query_TimesAround struct {
+	// The times of the rows that are nearest to this version. It requires cluster version 7.
+	TimesAround uint64 `protobuf:"varint,19,opt,name=times_around,json=timesAround,proto3,oneof"`
+}
+
 func (*Query_EventLimit) isQuery_Kind() {}
 
 func (*Query_ChangesAfter) isQuery_Kind() {}
@@ -908,6 +932,8 @@ func (*Query_ExportsAfter) isQuery_Kind() {}
 func (*Query_WriteScan) isQuery_Kind() {}
 
 func (*Query_VersionScan) isQuery_Kind() {}
+
+func (*Query_TimesAround) isQuery_Kind() {}
 
 // WriteScan has the fields of a quire.v1.ListWritesRequest.
 type WriteScan struct {
@@ -1059,8 +1085,11 @@ type Result struct {
 	// For finds_unused_horizon: no key was written after both this version and changes_after, and no earlier state of the range is readable.
 	HorizonVersion uint64 `protobuf:"varint,5,opt,name=horizon_version,json=horizonVersion,proto3" json:"horizon_version,omitempty"`
 	HorizonTimeMs  uint64 `protobuf:"varint,6,opt,name=horizon_time_ms,json=horizonTimeMs,proto3" json:"horizon_time_ms,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// For times_around: those of the last row through that version, and of the first one above it. 0 without such a row.
+	LastEarlierTimeMs uint64 `protobuf:"varint,7,opt,name=last_earlier_time_ms,json=lastEarlierTimeMs,proto3" json:"last_earlier_time_ms,omitempty"`
+	FirstLaterTimeMs  uint64 `protobuf:"varint,8,opt,name=first_later_time_ms,json=firstLaterTimeMs,proto3" json:"first_later_time_ms,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *Result) Reset() {
@@ -1131,6 +1160,20 @@ func (x *Result) GetHorizonVersion() uint64 {
 func (x *Result) GetHorizonTimeMs() uint64 {
 	if x != nil {
 		return x.HorizonTimeMs
+	}
+	return 0
+}
+
+func (x *Result) GetLastEarlierTimeMs() uint64 {
+	if x != nil {
+		return x.LastEarlierTimeMs
+	}
+	return 0
+}
+
+func (x *Result) GetFirstLaterTimeMs() uint64 {
+	if x != nil {
+		return x.FirstLaterTimeMs
 	}
 	return 0
 }
@@ -1657,7 +1700,7 @@ const file_internal_data_retention_retentionpb_retention_proto_rawDesc = "" +
 	"\x0eFormerDuration\x12\x1f\n" +
 	"\vduration_ms\x18\x01 \x01(\x04R\n" +
 	"durationMs\x12\x1e\n" +
-	"\vend_time_ms\x18\x02 \x01(\x04R\tendTimeMs\"\xe3\x02\n" +
+	"\vend_time_ms\x18\x02 \x01(\x04R\tendTimeMs\"\x8c\x03\n" +
 	"\x05Event\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x17\n" +
@@ -1673,7 +1716,8 @@ const file_internal_data_retention_retentionpb_retention_proto_rawDesc = "" +
 	"\tis_erased\x18\x0f \x01(\bR\bisErased\x12\x1f\n" +
 	"\vwas_visible\x18\x11 \x01(\bR\n" +
 	"wasVisible\x12!\n" +
-	"\flast_version\x18\x0e \x01(\x04R\vlastVersion\"\xb8\x04\n" +
+	"\flast_version\x18\x0e \x01(\x04R\vlastVersion\x12'\n" +
+	"\x0fhorizon_version\x18\x12 \x01(\x04R\x0ehorizonVersion\"\xdd\x04\n" +
 	"\x05Query\x127\n" +
 	"\x05range\x18\x01 \x01(\v2!.quire.internal.topology.KeyRangeR\x05range\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x04R\athrough\x12)\n" +
@@ -1688,7 +1732,8 @@ const file_internal_data_retention_retentionpb_retention_proto_rawDesc = "" +
 	"\rexports_after\x18\a \x01(\x04H\x00R\fexportsAfter\x12D\n" +
 	"\n" +
 	"write_scan\x18\b \x01(\v2#.quire.internal.retention.WriteScanH\x00R\twriteScan\x12J\n" +
-	"\fversion_scan\x18\x0f \x01(\v2%.quire.internal.retention.VersionScanH\x00R\vversionScanB\x06\n" +
+	"\fversion_scan\x18\x0f \x01(\v2%.quire.internal.retention.VersionScanH\x00R\vversionScan\x12#\n" +
+	"\ftimes_around\x18\x13 \x01(\x04H\x00R\vtimesAroundB\x06\n" +
 	"\x04kind\"\x83\x01\n" +
 	"\tWriteScan\x12\x14\n" +
 	"\x05after\x18\x01 \x01(\x04R\x05after\x12!\n" +
@@ -1700,7 +1745,7 @@ const file_internal_data_retention_retentionpb_retention_proto_rawDesc = "" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x1c\n" +
 	"\tdelimiter\x18\x02 \x01(\tR\tdelimiter\x12#\n" +
 	"\rstart_version\x18\x03 \x01(\x04R\fstartVersion\x12\x14\n" +
-	"\x05limit\x18\x04 \x01(\rR\x05limit\"\x88\x02\n" +
+	"\x05limit\x18\x04 \x01(\rR\x05limit\"\xe8\x02\n" +
 	"\x06Result\x127\n" +
 	"\x06events\x18\x01 \x03(\v2\x1f.quire.internal.retention.EventR\x06events\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\x12\x1d\n" +
@@ -1708,7 +1753,9 @@ const file_internal_data_retention_retentionpb_retention_proto_rawDesc = "" +
 	"next_start\x18\x03 \x01(\fR\tnextStart\x12;\n" +
 	"\aarchive\x18\x04 \x01(\v2!.quire.internal.retention.ArchiveR\aarchive\x12'\n" +
 	"\x0fhorizon_version\x18\x05 \x01(\x04R\x0ehorizonVersion\x12&\n" +
-	"\x0fhorizon_time_ms\x18\x06 \x01(\x04R\rhorizonTimeMs\"\xa8\x02\n" +
+	"\x0fhorizon_time_ms\x18\x06 \x01(\x04R\rhorizonTimeMs\x12/\n" +
+	"\x14last_earlier_time_ms\x18\a \x01(\x04R\x11lastEarlierTimeMs\x12-\n" +
+	"\x13first_later_time_ms\x18\b \x01(\x04R\x10firstLaterTimeMs\"\xa8\x02\n" +
 	"\fRulesRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\tR\x06prefix\x12\x18\n" +
 	"\athrough\x18\x02 \x01(\x04R\athrough\x12\x14\n" +
@@ -1827,6 +1874,7 @@ func file_internal_data_retention_retentionpb_retention_proto_init() {
 		(*Query_ExportsAfter)(nil),
 		(*Query_WriteScan)(nil),
 		(*Query_VersionScan)(nil),
+		(*Query_TimesAround)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -220,6 +220,7 @@ func (m *Event) CloneVT() *Event {
 	r.IsErased = m.IsErased
 	r.WasVisible = m.WasVisible
 	r.LastVersion = m.LastVersion
+	r.HorizonVersion = m.HorizonVersion
 	if rhs := m.Header; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -329,6 +330,15 @@ func (m *Query_VersionScan) CloneVT() isQuery_Kind {
 	return r
 }
 
+func (m *Query_TimesAround) CloneVT() isQuery_Kind {
+	if m == nil {
+		return (*Query_TimesAround)(nil)
+	}
+	r := new(Query_TimesAround)
+	r.TimesAround = m.TimesAround
+	return r
+}
+
 func (m *WriteScan) CloneVT() *WriteScan {
 	if m == nil {
 		return (*WriteScan)(nil)
@@ -378,6 +388,8 @@ func (m *Result) CloneVT() *Result {
 	r.Archive = m.Archive.CloneVT()
 	r.HorizonVersion = m.HorizonVersion
 	r.HorizonTimeMs = m.HorizonTimeMs
+	r.LastEarlierTimeMs = m.LastEarlierTimeMs
+	r.FirstLaterTimeMs = m.FirstLaterTimeMs
 	if rhs := m.Events; rhs != nil {
 		tmpContainer := make([]*Event, len(rhs))
 		for k, v := range rhs {
@@ -1123,6 +1135,13 @@ func (m *Event) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HorizonVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HorizonVersion))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x90
+	}
 	if m.WasVisible {
 		i--
 		if m.WasVisible {
@@ -1414,6 +1433,20 @@ func (m *Query_VersionScan) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Query_TimesAround) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Query_TimesAround) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(m.TimesAround))
+	i--
+	dAtA[i] = 0x1
+	i--
+	dAtA[i] = 0x98
+	return len(dAtA) - i, nil
+}
 func (m *WriteScan) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -1555,6 +1588,16 @@ func (m *Result) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.FirstLaterTimeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstLaterTimeMs))
+		i--
+		dAtA[i] = 0x40
+	}
+	if m.LastEarlierTimeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastEarlierTimeMs))
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.HorizonTimeMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HorizonTimeMs))
@@ -2350,6 +2393,9 @@ func (m *Event) SizeVT() (n int) {
 	if m.WasVisible {
 		n += 3
 	}
+	if m.HorizonVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.HorizonVersion))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2458,6 +2504,15 @@ func (m *Query_VersionScan) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Query_TimesAround) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	n += 2 + protohelpers.SizeOfVarint(uint64(m.TimesAround))
+	return n
+}
 func (m *WriteScan) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -2533,6 +2588,12 @@ func (m *Result) SizeVT() (n int) {
 	}
 	if m.HorizonTimeMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.HorizonTimeMs))
+	}
+	if m.LastEarlierTimeMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastEarlierTimeMs))
+	}
+	if m.FirstLaterTimeMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.FirstLaterTimeMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4372,6 +4433,25 @@ func (m *Event) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.WasVisible = bool(v != 0)
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HorizonVersion", wireType)
+			}
+			m.HorizonVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HorizonVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4727,6 +4807,26 @@ func (m *Query) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.FindsUnusedHorizon = bool(v != 0)
+		case 19:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimesAround", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Kind = &Query_TimesAround{TimesAround: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5228,6 +5328,44 @@ func (m *Result) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.HorizonTimeMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastEarlierTimeMs", wireType)
+			}
+			m.LastEarlierTimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastEarlierTimeMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstLaterTimeMs", wireType)
+			}
+			m.FirstLaterTimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstLaterTimeMs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -8057,6 +8195,25 @@ func (m *Event) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.WasVisible = bool(v != 0)
+		case 18:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HorizonVersion", wireType)
+			}
+			m.HorizonVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.HorizonVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8412,6 +8569,26 @@ func (m *Query) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.FindsUnusedHorizon = bool(v != 0)
+		case 19:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field TimesAround", wireType)
+			}
+			var v uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.Kind = &Query_TimesAround{TimesAround: v}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8922,6 +9099,44 @@ func (m *Result) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.HorizonTimeMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LastEarlierTimeMs", wireType)
+			}
+			m.LastEarlierTimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LastEarlierTimeMs |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FirstLaterTimeMs", wireType)
+			}
+			m.FirstLaterTimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.FirstLaterTimeMs |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
