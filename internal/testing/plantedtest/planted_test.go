@@ -40,7 +40,7 @@ var defects = []defect{
 	{
 		"start_versioning_after_a_versioned_write",
 		"gateway/historyservice/versioningstart.go", "min(lastEarlierTimeMs+1, firstLaterTimeMs)", "lastEarlierTimeMs + 1",
-		"testing/retentiontest", "TestSuppliedStartTimeExpiresNoVersionedWriteOfTheSameTime", `is outside the retention`,
+		"testing/retentiontest", "TestSuppliedStartTimeExpiresNoVersionedWriteOfTheSameTime", `is map\[\] \(error snapshot_too_old`,
 	},
 	{
 		"acknowledge_purge_within_lease",
