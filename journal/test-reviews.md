@@ -572,3 +572,23 @@ A model that wrote none of these changes read their diffs. It ran no mutants.
 | An open snapshot in `healtest` carries a signed read ticket | As strict: without it the leader's absence would refuse the read before the node's own checks |
 | The wall clock's list has files for date records | Justified by their stated uses |
 | Tests of voters, gaps, restores and request fields of 0.5.0 and earlier were deleted | Justified: their code is gone. `TestEveryNewRequestFieldHasACompatibilityDecision` also forced a decision for each new request field, and has no successor for 0.6.0 |
+
+## Second review of the changes from a230f4fd to 297c1333
+
+A model that wrote none of these changes read the 21 modified test files of `internal/testing` and the tests below, and ran the named mutants. Nobody else has checked its own additions.
+
+| Change | Verdict |
+|---|---|
+| `TestEveryNewRequestFieldHasACompatibilityDecision` went with `basefields_test.go` | **Weaker**: nothing noticed a field that 0.6.0 refuses. **Restored** in `internal/rpc/api`, with the fields of 0.6.0. `TestFindIgnoredFieldSearchesEveryDepth` rightly went with its code |
+| `previousrelease_test.go` was deleted | **Weaker**: no test ran the current `quire backup` against the previous release, whose simulated nodes know all fields. **Restored** with real nodes: `checkCurrentCommands` in the rolling upgrade also restores, watches, reverts and purges |
+| `ignoredfield_test.go` expects the refusal of every request to 0.5.0 | Stricter: it also counts no sent commit. The two cases that succeeded there are no longer promised |
+| `OverloadedGateways` allowed as many commits at storage nodes as at the gateways, under `unavailable` | **Too weak** for Python and TypeScript: they sent 2 in every run, and the bound was about 260. It is **now 4**. Go sent 53 to 64 in six runs and keeps the bound, which still refuses an even spread over the 22 nodes |
+| `TestBatchedRevertThatCanReplaceAnObjectIsRefused` has another destination for `overwrite` | Stricter, since the former one was refused for two reasons. A mutant without the check of `overwrite` fails it, and so does one that refuses only the source itself |
+| `TestRepairUnderWrites...` has a second case, with default pages | As strict: the first case is unchanged, and both fail without the repair credit |
+| `requireValuesOrRefusal` signs a ticket | As strict. With a wrong signature `TestSuspendEndsTheConfirmationOfVersions` fails, so the tests cannot silently see only refusals |
+| The fixtures of retentions and key suspension set `InitialClusterVersion` instead of reporting 0.5.0 | As strict: both ran the current code at that cluster version |
+| The known issues of the full voter, the purge on full disks, the erased object, the scan and the empty purge became ordinary tests | As strict or stricter. The purge's test retries only its setup and the later put; the purge gets one attempt |
+| `TestTransactionAtARecentSnapshotOutlastsAPurge` was deleted; `TestScanBeforeAPurge...` expects refusals; `TestRevertIntoAndInBatches` runs three steps | Justified: the former results were W27, W163 and L97 |
+| Three tests of voters of 0.5.0 were deleted | Justified: `TestNodeServesOnlyWithAnAdjacentRelease` shows that no such cluster serves |
+| The release test filters the recorders' keys from its hits, has 15 ports, and checks the logs of both releases | As strict or stricter: a hit that the recorders crowd out fails it |
+| The wall clock's list has four more entries; a usage case, a helper of the failover tests and 34 planted defects were added | As strict. The two entries of the tracing are limited to one function each |

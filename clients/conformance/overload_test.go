@@ -108,10 +108,12 @@ func testOverloadedGateways(t *testing.T, s scenario) {
 		s.requireConcurrentPuts(t, d, callerCount)
 		gatewayCount, storageCount := refuser.refusalCount.Load(), storageRefuser.refusalCount.Load()
 		t.Logf("code %s: %d refusals at commit gateways, %d at storage nodes", code, gatewayCount, storageCount)
-		// A client tries a storage node at intervals, in case the unavailable gateways are isolated.
-		maxStorageCount := gatewayCount
+		// A client tries a storage node in case the unavailable gateways are isolated: Go in each call, the others once a second.
+		maxStorageCount := int64(refusalDuration/time.Second) + 2
 		if code == errcode.Overloaded {
 			maxStorageCount = 0
+		} else if s.language == "go" {
+			maxStorageCount = gatewayCount
 		}
 		if gatewayCount == 0 || storageCount > maxStorageCount {
 			t.Fatalf("expected refusals at commit gateways, and at most %d at storage nodes", maxStorageCount)

@@ -66,26 +66,41 @@ func (g *Gateway) Watch(ctx context.Context, request *quirev1.WatchRequest) (*qu
 	if err != nil {
 		return nil, err
 	}
-	if response.ReadTicket = g.issueTicket(max(purgeVersion, response.Through)); len(response.Transactions) == 0 {
-		return response, nil
-	}
-	purges, err := g.ListPurges(ctx, request.Prefix, response.Transactions[0].Version-1, purgeVersion)
-	if err != nil {
-		return nil, err
-	}
-	for _, transaction := range response.Transactions {
-		for _, change := range transaction.Changes {
-			for _, key := range [...]string{change.Key, cmp.Or(change.MovedFrom, change.Key)} {
-				if err := purges.CheckWrite(errcode.JournalTruncated, key, transaction.Version); err != nil {
-					return nil, err
-				}
-			}
+	if len(response.Transactions) > 0 {
+		purges, err := g.ListPurges(ctx, request.Prefix, response.Transactions[0].Version-1, purgeVersion)
+		if err == nil {
+			err = truncateAtPurgedWrite(response, purges)
 		}
-	}
-	if response.NextStartKey != "" {
-		if err := purges.CheckWrite(errcode.JournalTruncated, response.NextStartKey, response.Through+1); err != nil {
+		if err != nil {
 			return nil, err
 		}
 	}
+	response.ReadTicket = g.issueTicket(max(purgeVersion, response.Through))
 	return response, nil
+}
+
+// truncateAtPurgedWrite ends response before the first transaction that names a purged key, or fails if that is its first.
+func truncateAtPurgedWrite(response *quirev1.WatchResponse, purges *retention.PurgeSet) error {
+	for index, transaction := range response.Transactions {
+		checkKey := func(key string) error {
+			if key == "" {
+				return nil
+			}
+			return purges.CheckWrite(errcode.JournalTruncated, key, transaction.Version)
+		}
+		// A response with a next_start_key has one transaction.
+		err := checkKey(response.NextStartKey)
+		for _, change := range transaction.Changes {
+			if err == nil {
+				err = cmp.Or(checkKey(change.Key), checkKey(change.MovedFrom))
+			}
+		}
+		if err != nil && index == 0 {
+			return err
+		} else if err != nil {
+			response.Transactions, response.Through = response.Transactions[:index], transaction.Version-1
+			break
+		}
+	}
+	return nil
 }

@@ -13,7 +13,7 @@ A watch that resumed before the purge listed them with their attributes for 10 m
 | Omit the purged writes | Rejected. A sync client misses the delete, and keeps the document that was to be erased |
 | Refuse every position before an overlapping purge | Rejected. One tenant's purge would end each lagging watch of the whole store, and the following backup's log |
 | Read the purges from the journal, where they are deletes of hidden keys | Rejected. Each watch would depend on another shard's journal, which is also evicted by size |
-| **Refuse only a response with a purged write, unless the request has a ticket** | `journal_truncated` already means "list again". Each response renews the ticket, so an open watch is exempt |
+| **End a response before a purged write, and refuse the next, unless the request has a ticket** | `journal_truncated` already means "list again". Each response renews the ticket, so an open watch is exempt |
 
 A ticket has the same lifetime as for reads. With the journal's lifetime, a watch could have turned an expired ticket into a valid one, and that into the purged body.
 A replica forgot a purge with its sweep, after about 4 minutes, so the first form leaked for the journal's other 6. It now keeps it until the journal floor has passed.

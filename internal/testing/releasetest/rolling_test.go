@@ -37,6 +37,7 @@ func TestRollingUpgradeRollbackAndFinalization(t *testing.T) {
 func runRollingUpgrade(c *cluster) {
 	written := writeContents(c)
 	previousVersion := c.waitUntilBalanced(1).ClusterVersion
+	checkCurrentCommands(c)
 	stopRecorders := startRecorders(c)
 	for _, step := range []struct {
 		release string
@@ -71,6 +72,31 @@ func runRollingUpgrade(c *cluster) {
 	checkUpgradedCluster(c, written)
 	c.stopNodes(syscall.SIGKILL)
 	checkLogs(c, previousRelease, currentRelease)
+}
+
+// checkCurrentCommands runs the current release's commands against nodes of the previous one, which refuse unknown fields.
+func checkCurrentCommands(c *cluster) {
+	const prefix = loadPrefix + "commands/"
+	runCommand := func(arguments ...string) []byte {
+		return c.runProgram(currentRelease, "quire", append(arguments, "--json")...)
+	}
+	c.writeFile("command-body", []byte("body"))
+	runCommand("retention", "set", prefix, "1h")
+	version := fmt.Sprint(decodeJSON[struct{ Version uint64 }](c.t, runCommand("put", prefix+"a", "command-body")).Version)
+	runCommand("rm", prefix+"a")
+	runCommand("watch", prefix, "--from", version, "--count", "1")
+	runCommand("changes", prefix, "--from", version)
+	runCommand("revert", prefix+"a", "--at", version)
+	runCommand("backup", "command-backup")
+	runCommand("restore", "command-backup", "--prefix", prefix, "--into", prefix+"restored/")
+	if body := c.runProgram(currentRelease, "quire", "get", prefix+"restored/a"); string(body) != "body" {
+		c.t.Errorf("the restored object has the body %q", body)
+	}
+	runCommand("rm", prefix, "--recursive")
+	if output, err := c.newCommand(currentRelease, "quire", "purge", prefix, "--yes", "--wait").CombinedOutput(); err == nil || !strings.Contains(string(output), "upgrade every node") {
+		c.t.Errorf("purge --wait ended with error %v and output %q, expected the upgrade step", err, output)
+	}
+	runCommand("retention", "set", prefix, "0", "--yes")
 }
 
 // startRecorders runs the randomized clients and the history checker of both releases, until stopRecorders is called.

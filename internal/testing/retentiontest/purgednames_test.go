@@ -69,8 +69,8 @@ func TestResumedWatchAndChangesNameNoPurgedKey(t *testing.T) {
 			for _, prefix := range []string{"t/", "t/purged/"} {
 				f.requireError(getError(client.ListChanges(f.Context(), prefix, version)), quire.ErrSnapshotTooOld, "precedes the purge")
 			}
-			// A position before the purge is accepted if no purged write follows it.
-			for prefix, versions := range map[string][2]quire.Version{"t/kept/": {kept - 1, kept}, "t/": {version + 1, later}} {
+			// A position before the purge is served up to the first purged write.
+			for prefix, versions := range map[string][2]quire.Version{"": {kept - 1, kept}, "t/kept/": {kept - 1, kept}, "t/": {version + 1, later}} {
 				if event := requireValue(getFirstEvent(f.Context(), client, prefix, versions[0])); event.Version != versions[1] {
 					f.Errorf("the watch of %q has version %d, expected %d", prefix, event.Version, versions[1])
 				}
