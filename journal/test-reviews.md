@@ -575,7 +575,7 @@ A model that wrote none of these changes read their diffs. It ran no mutants.
 
 ## Second review of the changes from a230f4fd to 297c1333
 
-A model that wrote none of these changes read the 21 modified test files of `internal/testing` and the tests below, and ran the named mutants. Nobody else has checked its own additions.
+A model that wrote none of these changes read the modified tests of `internal/testing` and the tests below, and ran the named mutants. Nobody else has checked its own additions.
 
 | Change | Verdict |
 |---|---|

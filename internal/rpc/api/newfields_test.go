@@ -23,6 +23,8 @@ var previousFields string
 func TestEveryNewRequestFieldHasACompatibilityDecision(t *testing.T) {
 	// Each value says why no such node gets the field, or which upgrade step covers its refusal.
 	decisions := map[protoreflect.FullName]string{
+		"quire.v1.EndTurnRequest.name":              "the client ignores the refusal, and the turn ends by its timeout",
+		"quire.v1.EndTurnRequest.turn_id":           "the client ignores the refusal, and the turn ends by its timeout",
 		"quire.v1.ExportHistoryRequest.read_ticket": "no node issues a ticket before the finalization",
 		"quire.v1.ReadBodyRequest.read_ticket":      "no node issues a ticket before the finalization",
 		"quire.v1.ReadRequest.read_ticket":          "no node issues a ticket before the finalization",
