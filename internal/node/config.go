@@ -30,6 +30,8 @@ type Config struct {
 	Host, Zone string
 	// BootID identifies the running kernel, if set. Nodes without a Host that share it count as one host.
 	BootID string
+	// SessionDirectory, if set, holds the voter's session record. It must be in memory, and writable only by this user.
+	SessionDirectory string
 	// Role is empty, or one of the roles of package placement.
 	Role string
 	// ClusterKey enables TLS and authentication. Without it the node listens on loopback only.
@@ -42,11 +44,11 @@ type Config struct {
 	// Tracer, if set, receives the spans of the clients' requests.
 	Tracer oteltrace.Tracer
 
-	// FS, Clock, Listener and Dial replace the operating system's, if set.
-	Clock    clock.Clock
-	FS       vfs.FS
-	Listener net.Listener
-	Dial     func(ctx context.Context, address string) (net.Conn, error)
+	// FS, SessionFS, Clock, Listener and Dial replace the operating system's, if set. SessionFS holds SessionDirectory.
+	Clock         clock.Clock
+	FS, SessionFS vfs.FS
+	Listener      net.Listener
+	Dial          func(ctx context.Context, address string) (net.Conn, error)
 	// MemoryBytes replaces the machine's memory in the budgets of requests, the blob holder and the index builder, if set.
 	MemoryBytes int64
 	// OpenFileLimit replaces that of the process in the limit of connections, if set.

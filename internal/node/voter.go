@@ -4,7 +4,10 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"net/url"
 	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
@@ -126,11 +129,12 @@ func (n *Node) startVoter(env environment.Environment, initialMap *topologypb.Cl
 		return fmt.Errorf("open the certifier: %w", err)
 	}
 	started.machine, started.closers = machine, append(started.closers, machine.Close)
+	sessionFS, sessionPath := n.locateSessionRecord(initialMap.ClusterId, env.NodeID)
 	log, err := consensus.Open(consensus.Config{
 		Environment: env, Directory: n.getPath(voterDirectory, "log"), Machine: machine,
 		InitialVoters: topology.NewMap(initialMap).GetVoterIDs(), IsFirstStart: n.member.IsFirstStart && !n.hasStoppedVoter,
 		Witnesses: &n.witnesses, DescribeMapWait: n.discovery.DescribeWait, Patches: n.logPatches, IsLogExpected: n.member.HasRaftLog(),
-		GetLastForcedRecovery: n.getLastForcedRecovery,
+		GetLastForcedRecovery: n.getLastForcedRecovery, SessionFS: sessionFS, SessionPath: sessionPath,
 	})
 	n.logPatches = logstore.Patches{}
 	if err != nil {
@@ -164,6 +168,15 @@ func (n *Node) startVoter(env environment.Environment, initialMap *topologypb.Cl
 	}).Close)
 	n.voter.Store(started)
 	return nil
+}
+
+// locateSessionRecord returns consensus.Config.SessionFS and SessionPath. All copies of a data directory share one path.
+func (n *Node) locateSessionRecord(clusterID string, nodeID topology.NodeID) (vfs.FS, string) {
+	if n.config.SessionDirectory == "" {
+		return nil, ""
+	}
+	sessionFS := cmp.Or(n.config.SessionFS, vfs.Default)
+	return sessionFS, sessionFS.PathJoin(n.config.SessionDirectory, fmt.Sprintf("%s-%d.session", url.PathEscape(clusterID), nodeID))
 }
 
 // getLastForcedRecovery implements consensus.Config.GetLastForcedRecovery.

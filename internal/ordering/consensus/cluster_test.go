@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -16,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/palisade-docs/quire/internal/base/release"
 	"github.com/palisade-docs/quire/internal/cluster/environment/environmenttest"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/ordering/consensus"
@@ -82,7 +84,8 @@ type cluster struct {
 	t             *testing.T
 	nodeCount     uint64
 	initialVoters []uint64
-	disks         map[uint64]*vfs.MemFS
+	// hosts hold the session records.
+	disks, hosts map[uint64]*vfs.MemFS
 	// patches, syncDelay and readDelay apply to the nodes that start later.
 	patches              logstore.Patches
 	syncDelay, readDelay time.Duration
@@ -99,11 +102,11 @@ type cluster struct {
 // runCluster starts the first voterCount of nodeCount nodes inside a synctest bubble.
 func runCluster(t *testing.T, voterCount, nodeCount uint64, test func(t *testing.T, c *cluster)) {
 	synctest.Test(t, func(t *testing.T) {
-		c := &cluster{t: t, nodeCount: nodeCount, disks: map[uint64]*vfs.MemFS{}, members: map[uint64]*member{}}
-		clusterMap := &topologypb.ClusterMap{ClusterId: "test", Epoch: 1}
+		c := &cluster{t: t, nodeCount: nodeCount, disks: map[uint64]*vfs.MemFS{}, hosts: map[uint64]*vfs.MemFS{}, members: map[uint64]*member{}}
+		clusterMap := &topologypb.ClusterMap{ClusterId: "test", Epoch: 1, ClusterVersion: uint32(release.ClusterVersion7)}
 		for id := uint64(1); id <= nodeCount; id++ {
 			clusterMap.Nodes = append(clusterMap.Nodes, &topologypb.Node{Id: id, IsVoter: id <= voterCount})
-			c.disks[id] = vfs.NewCrashableMem()
+			c.disks[id], c.hosts[id] = vfs.NewCrashableMem(), vfs.NewCrashableMem()
 			if id <= voterCount {
 				c.initialVoters = append(c.initialVoters, id)
 			}
@@ -140,7 +143,7 @@ func (c *cluster) openMember(id uint64, isFirstStart bool) error {
 	m.machine.onApply = c.checkApplied
 	m.Node, err = consensus.Open(consensus.Config{
 		Environment: env, Directory: logDirectory, Machine: m.machine, InitialVoters: c.initialVoters,
-		IsFirstStart: isFirstStart, SegmentBytes: 64 << 10, Patches: c.patches, Witnesses: &c.witnesses,
+		IsFirstStart: isFirstStart, SegmentBytes: 64 << 10, Patches: c.patches, Witnesses: &c.witnesses, SessionFS: c.hosts[id], SessionPath: "session",
 	})
 	if err == nil {
 		c.mutex.Lock()
@@ -195,13 +198,26 @@ func (c *cluster) listRunningExcept(ids ...uint64) []uint64 {
 // copyDisk returns the synced state of a node's disk.
 func (c *cluster) copyDisk(id uint64) *vfs.MemFS { return c.disks[id].CrashClone(vfs.CrashCloneCfg{}) }
 
-// cutPower stops the nodes at one simulated instant and drops their unsynced writes.
+// copyHost returns the present session record of a node.
+func (c *cluster) copyHost(id uint64) *vfs.MemFS {
+	return c.hosts[id].CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(0, 0))})
+}
+
+// cutPower is killNodes, and drops the session records too.
 func (c *cluster) cutPower(ids ...uint64) {
+	c.killNodes(ids...)
+	for _, id := range ids {
+		c.hosts[id] = vfs.NewCrashableMem()
+	}
+}
+
+// killNodes stops the nodes at one simulated instant and drops their unsynced writes.
+func (c *cluster) killNodes(ids ...uint64) {
 	synctest.Wait()
 	var stopped []*member
 	for _, id := range ids {
 		stopped = append(stopped, c.getMember(id))
-		c.disks[id] = c.copyDisk(id)
+		c.hosts[id], c.disks[id] = c.copyHost(id), c.copyDisk(id)
 		c.mutex.Lock()
 		delete(c.members, id)
 		c.mutex.Unlock()

@@ -14,5 +14,6 @@
 //   - After every start but the first, the disk may be an old image. The node then takes no part in
 //     Raft until it has learned from its peers what it may have promised (recovery.go, lostvoters.go).
 //     The same holds after a suspend, which may be a revert to a machine snapshot (suspend.go).
+//     A quorum's answers suffice if they confirm that the node has forgotten nothing (session.go).
 //   - A leader forgets what a follower has acknowledged when that follower restarts.
 package consensus

@@ -150,7 +150,7 @@ func (n *Node) holdVote(message *raftpb.Message) bool {
 func (n *Node) confirmVotes(ctx context.Context, votes map[uint64]heldVote) {
 	ctx, cancel := context.WithTimeout(ctx, time.Duration(maxBackoffTicks)*tickInterval)
 	defer cancel()
-	answers := n.collectAnswers(ctx, slices.Collect(maps.Keys(votes)), &consensuspb.QueryRequest{}, func(answerSet) bool { return false })
+	answers, _ := n.collectAnswers(ctx, slices.Collect(maps.Keys(votes)), &consensuspb.QueryRequest{}, func(answerSet) bool { return false })
 	for id, vote := range votes {
 		if answers[id].GetIncarnation() != vote.incarnation {
 			return

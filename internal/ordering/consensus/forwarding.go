@@ -17,15 +17,16 @@ const (
 
 // addForwardedAnswers queries the voters that answers lacks through the peers in it. Otherwise the voters at both
 // ends of a broken link would wait for each other. The recovery rule does not depend on the route of an answer.
-func (n *Node) addForwardedAnswers(ctx context.Context, answers answerSet, minTerm uint64) {
-	if len(answers) == 0 || answers.findConfirmedLeader() != nil {
+func (n *Node) addForwardedAnswers(ctx context.Context, answers answerSet, request *consensuspb.QueryRequest) {
+	if len(answers) == 0 || answers.isConclusive(n.config.NodeID) {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, forwardingTimeout)
 	defer cancel()
 	peerIDs := slices.DeleteFunc(slices.Collect(maps.Keys(answers)), func(id uint64) bool { return id == n.config.NodeID })
 	for _, id := range n.listMissingVoters(answers) {
-		request := &consensuspb.QueryRequest{ShouldConfirmLeadership: true, MinTerm: minTerm, TargetId: id}
+		request := request.CloneVT()
+		request.TargetId = id
 		for _, answer := range n.queryPeers(ctx, peerIDs, request, func(answerSet) bool { return true }) {
 			answers[id] = answer
 		}
@@ -35,5 +36,7 @@ func (n *Node) addForwardedAnswers(ctx context.Context, answers answerSet, minTe
 func (n *Node) forwardQuery(ctx context.Context, request *consensuspb.QueryRequest) (*consensuspb.QueryResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, forwardingTimeout)
 	defer cancel()
-	return queryMethod.Call(ctx, n.config.Peers.GetPeer(request.TargetId), &consensuspb.QueryRequest{ShouldConfirmLeadership: request.ShouldConfirmLeadership, MinTerm: request.MinTerm})
+	forwarded := request.CloneVT()
+	forwarded.TargetId = 0
+	return queryMethod.Call(ctx, n.config.Peers.GetPeer(request.TargetId), forwarded)
 }

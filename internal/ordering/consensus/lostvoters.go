@@ -192,7 +192,7 @@ func (n *Node) collectLossEvidence(ctx context.Context, recoveryStart time.Time,
 	absentIDs, witnesses := n.listAbsentVoters(answers), n.config.Witnesses
 	skippedIDs := slices.Compact(slices.Sorted(slices.Values(slices.Concat(absentIDs, answers.listSilentDormantVoters()))))
 	evidence := lossEvidence{spareCount: answers.countSpareVoters(absentIDs, n.config.View.GetState().Map.GetVoterIDs())}
-	if len(skippedIDs) == 0 || evidence.spareCount < 0 || witnesses == nil || answers.findConfirmedLeader() != nil {
+	if len(skippedIDs) == 0 || evidence.spareCount < 0 || witnesses == nil || answers.isConclusive(n.config.NodeID) {
 		return evidence
 	}
 	_, evidence.floor = answers.findBounds()

@@ -51,6 +51,7 @@ type membershipBounds struct {
 	countsUntilCommitted, countsBeforeCommitted bool
 	// countsStalledVoters lets a follower acknowledge the end of a dormancy from its memory, and then recover as after a restart.
 	countsStalledVoters bool
+	sessionVariant
 }
 
 // modelEntry has the indexes in the plan of the newest configuration at or before the entry, and of the one
@@ -100,6 +101,7 @@ type membershipNode struct {
 	hasResumption bool
 	// repairBound is the position that the log had before damage, until the node has reached its floor.
 	repairBound uint8
+	sessions    modelSessions[modelLog]
 }
 
 func (n *membershipNode) followTerm(term uint8) {
@@ -146,8 +148,9 @@ func (s *membershipState) selectNodes(isSelected func(*membershipNode) bool) (no
 
 func (s *membershipState) restartNode(i int, image membershipNode) {
 	s.nodes[i] = membershipNode{role: roleAskingAll, term: image.term, log: image.log, configuration: image.configuration, isFaulty: image.isFaulty, repairBound: image.repairBound,
-		hasResumption: image.hasResumption}
+		hasResumption: image.hasResumption, sessions: image.sessions}
 	for j := range s.nodes {
+		s.nodes[j].sessions.removeConfirmer(i)
 		if s.nodes[j].role == roleCandidate {
 			s.nodes[j].responders &^= 1 << i
 		}
@@ -201,6 +204,7 @@ func (m *membershipModel) isWithinFaultModel(s *membershipState) bool {
 func (m *membershipModel) applyStep(state *membershipState, step modelStep, change func(s *membershipState, node, other *membershipNode)) {
 	m.next = *state
 	if change(&m.next, &m.next.nodes[step.node], &m.next.nodes[step.other]); m.next != *state && m.isWithinFaultModel(&m.next) {
+		m.revokeAfterConfigurationChanges(state, &m.next)
 		m.visit(&m.next, step)
 	}
 }
@@ -220,6 +224,7 @@ func (m *membershipModel) expandState(state *membershipState) {
 			m.expandLeader(state, i)
 		default:
 			m.expandAdmissions(state, i)
+			m.expandSessionAdmission(state, i)
 		}
 	}
 }
@@ -306,13 +311,19 @@ func (m *membershipModel) expandRestarts(state *membershipState, i int) {
 	if state.restartCount == m.maxRestarts {
 		return
 	}
+	current := state.nodes[i]
+	record := current.sessions.getRecord(current.term, current.log, current.role <= roleLeader && current.floor == 0, (1<<m.nodeCount-1)&^(1<<i))
 	restartNode := func(action string, image membershipNode) {
-		m.applyStep(state, modelStep{action, i, i}, func(s *membershipState, _, _ *membershipNode) {
-			s.restartNode(i, image)
-			s.restartCount++
+		m.visitHosts(modelStep{action, i, i}, func(step modelStep, changesHost bool) {
+			image.sessions = current.sessions.restartOnImage(record, changesHost, m.sessionVariant, func(record modelRecord[modelLog]) bool {
+				return image.term >= record.term && image.log.getPrefix(record.log.length) == record.log && image.repairBound == 0
+			})
+			m.applyStep(state, step, func(s *membershipState, _, _ *membershipNode) {
+				s.restartNode(i, image)
+				s.restartCount++
+			})
 		})
 	}
-	current := state.nodes[i]
 	restartNode("restarts", current)
 	for length := range current.log.length + 1 {
 		log := current.log.getPrefix(length)
@@ -330,8 +341,9 @@ func (m *membershipModel) expandRestarts(state *membershipState, i int) {
 }
 
 func (m *membershipModel) expandAdmissions(state *membershipState, i int) {
-	admitNode := func(step modelStep, responders, term, floor, activeFloor uint8) {
+	admitNode := func(step modelStep, responders, revokers, term, floor, activeFloor uint8) {
 		m.applyStep(state, step, func(_ *membershipState, node, _ *membershipNode) {
+			node.sessions.revokeStale(revokers, m.sessionVariant)
 			node.hasResumption = state.sharesResumption(responders)
 			node.followTerm(max(node.term, term))
 			node.closedTerm, node.floor, node.lostVoters, node.repairBound = node.term, floor, 0, min(node.repairBound, floor)
@@ -343,8 +355,14 @@ func (m *membershipModel) expandAdmissions(state *membershipState, i int) {
 	}
 	for j := range m.nodeCount {
 		leader := &state.nodes[j]
-		if leader.role == roleLeader && m.hasQuorum(leader, state.selectNodes(func(node *membershipNode) bool { return node.role <= roleLeader && node.term == leader.term })) {
-			admitNode(modelStep{"is admitted by", i, j}, 1<<i|1<<j, leader.term, leader.log.getPosition(), leader.log.getPosition())
+		if leader.role != roleLeader {
+			continue
+		}
+		followers := state.selectNodes(func(node *membershipNode) bool { return node.role <= roleLeader && node.term == leader.term })
+		for quorum := followers; quorum != 0; quorum = (quorum - 1) & followers {
+			if m.hasQuorum(leader, quorum) && (m.keepsSessions || quorum == followers) {
+				admitNode(modelStep{"is admitted by", i, j}, 1<<i|1<<j, quorum|1<<j, leader.term, leader.log.getPosition(), leader.log.getPosition())
+			}
 		}
 	}
 	for responders := range uint8(1 << m.nodeCount) {
@@ -352,7 +370,7 @@ func (m *membershipModel) expandAdmissions(state *membershipState, i int) {
 			continue
 		}
 		if term, floor, activeFloor, isSufficient := m.evaluateAnswers(state, i, responders); isSufficient {
-			admitNode(modelStep{"is admitted without a leader", i, i}, responders, term, floor, activeFloor)
+			admitNode(modelStep{"is admitted without a leader", i, i}, responders, responders, term, floor, activeFloor)
 		}
 	}
 }

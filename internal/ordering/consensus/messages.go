@@ -185,6 +185,9 @@ func (n *Node) encodeMessage(message *raftpb.Message) *consensuspb.RaftMessage {
 	for i, entry := range message.Entries {
 		encoded.Entries[i] = encodeEntry(entry)
 	}
+	if l := n.leadership; message.GetType() == raftpb.MsgHeartbeat && l != nil && l.reads.running != nil {
+		encoded.Claims = l.reads.running.claims
+	}
 	return encoded
 }
 
@@ -236,6 +239,9 @@ func (n *Node) handleMessage(encoded *consensuspb.RaftMessage) {
 	n.runLocked(func() {
 		p := n.getPeer(encoded.From)
 		n.compareClocks(p, encoded.Incarnation, encoded.UptimeMs)
+		for _, claim := range encoded.Claims {
+			n.peerSessions.applyClaim(claim, n.config.Clock.ReadInstant())
+		}
 		if p.incarnation != encoded.Incarnation && p.incarnation != 0 && n.leadership != nil {
 			resetRaftProgress(n.raft, encoded.From)
 			p.snapshotIndex = 0

@@ -43,6 +43,7 @@ type ruleVariant struct {
 	checksVersions bool
 	// skipsVersionGap omits the gap of a leader that has adopted a resumption.
 	skipsVersionGap bool
+	sessionVariant
 }
 
 type modelBounds struct {
@@ -87,6 +88,7 @@ type modelNode struct {
 	responders uint8
 	// staleReaders is the set of nodes that acknowledged this leader after a later term committed.
 	staleReaders uint8
+	sessions     modelSessions[uint8]
 }
 
 func (n *modelNode) isAdmitted() bool { return n.role <= roleLeader }
@@ -140,7 +142,7 @@ type modelState struct {
 	campaignCount, restartCount uint8
 }
 
-type modelKey [maxModelNodes + 1]uint32
+type modelKey [maxModelNodes + 1 + (maxModelNodes+1)/2]uint32
 
 // getKey encodes the state with its nodes sorted, so that most symmetric states share a key.
 func (s *modelState) getKey(nodeCount int, canRestart bool) (key modelKey) {
@@ -164,9 +166,16 @@ func (s *modelState) getKey(nodeCount int, canRestart bool) (key modelKey) {
 	for i, sorted := range order[:nodeCount] {
 		node := &s.nodes[uint8(sorted)]
 		key[i] = uint32(sorted >> 40)
+		stale := node.sessions.stale
+		sessionKey := uint32(stale.term | stale.log<<2)
 		for j, other := range order[:nodeCount] {
 			key[i] |= uint32(node.responders>>uint8(other)&1)<<(21+j) | uint32(node.staleReaders>>uint8(other)&1)<<(26+j)
+			sessionKey |= uint32(stale.confirmers>>uint8(other)&1)<<(4+j) | uint32(node.sessions.confirmers>>uint8(other)&1)<<(9+j)
 		}
+		if !canRestart {
+			sessionKey &^= 1<<9 - 1
+		}
+		key[maxModelNodes+1+i/2] |= sessionKey << (i % 2 * 16)
 	}
 	key[maxModelNodes] = uint32(s.entries[1]) | uint32(s.entries[2])<<4 | uint32(s.entries[3])<<8 |
 		uint32(s.committedTerms)<<12 | uint32(s.campaignCount)<<16 | uint32(s.gapTerms)<<20 | uint32(s.restartCount)<<24
@@ -242,6 +251,7 @@ func (m *model) expandState(state *modelState) {
 		}
 		m.expandLocalSteps(state, i)
 		m.expandRestarts(state, i)
+		m.expandSessionAdmission(state, i)
 		for j := range int(m.nodeCount) {
 			if m.isExcluded(&state.nodes[j]) {
 				m.expandAssumedLoss(state, i, j)
@@ -333,6 +343,7 @@ func (m *model) expandQueries(state *modelState, i, j int) {
 	if asker.responders == 0 && peer.role == roleLeader && !m.trustsFollowers {
 		m.applyStep(state, modelStep{"asks for confirmation by", i, j}, func(_ *modelState, node, other *modelNode) {
 			node.role, node.heardTerm, node.floor, node.responders = roleAskingLeader, other.term, other.log, 1<<j
+			node.sessions.revokeStale(1<<j, m.sessionVariant)
 		})
 	}
 	m.expandAssumedLoss(state, i, j)
@@ -346,6 +357,9 @@ func (m *model) expandQueries(state *modelState, i, j int) {
 		}
 		if node.role == roleFencing && m.checksVersions && !m.skipsVersionGap {
 			node.hasResumption, other.hasResumption = 1, 1
+		}
+		if node.role != roleAskingLeader || !m.revokesAtLeaderOnly {
+			node.sessions.revokeStale(1<<j, m.sessionVariant)
 		}
 		if node.role != roleAskingLeader {
 			node.heardTerm, node.floor = max(node.heardTerm, other.term), max(node.floor, other.log, other.repairBound)
@@ -415,6 +429,17 @@ func (m *model) expandRestarts(state *modelState, i int) {
 }
 
 func (m *model) restartNode(state *modelState, step modelStep, image modelNode) {
+	current := &state.nodes[step.node]
+	record := current.sessions.getRecord(current.term, current.log, current.isAdmitted() && current.floor == 0, (1<<m.nodeCount-1)&^(1<<step.node))
+	m.visitHosts(step, func(step modelStep, changesHost bool) {
+		image.sessions = current.sessions.restartOnImage(record, changesHost, m.sessionVariant, func(record modelRecord[uint8]) bool {
+			return image.term >= record.term && image.log == record.log && image.repairBound == 0
+		})
+		m.restartProcess(state, step, image)
+	})
+}
+
+func (m *model) restartProcess(state *modelState, step modelStep, image modelNode) {
 	roles := []modelRole{roleAskingAll}
 	if m.trustsFollowers {
 		roles = []modelRole{roleAskingAll, roleAskingAdmitted}
@@ -422,7 +447,7 @@ func (m *model) restartNode(state *modelState, step modelStep, image modelNode) 
 	for _, role := range roles {
 		m.applyStep(state, step, func(s *modelState, node, _ *modelNode) {
 			*node = modelNode{role: role, term: image.term, log: image.log, earlierLogs: image.earlierLogs, isFaulty: image.isFaulty, isLost: node.isLost, repairBound: image.repairBound,
-				hasResumption: image.hasResumption}
+				hasResumption: image.hasResumption, sessions: image.sessions}
 			if m.skipsRecovery {
 				node.role, node.closedTerm = roleFollower, image.closedTerm
 			} else {
@@ -432,6 +457,7 @@ func (m *model) restartNode(state *modelState, step modelStep, image modelNode) 
 			s.restartCount++
 			for j := range s.nodes {
 				other := &s.nodes[j]
+				other.sessions.removeConfirmer(step.node)
 				if other.role == roleCandidate && !m.hasQuorum(other.responders) && !m.keepsStaleVotes {
 					other.responders &^= 1 << step.node
 				}

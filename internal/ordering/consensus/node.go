@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3"
 
 	"github.com/palisade-docs/quire/internal/base/clock"
@@ -85,6 +86,9 @@ type Config struct {
 	Witnesses Witnesses
 	// Patches is the result of FetchPatches of the previous Node on Directory, if any.
 	Patches logstore.Patches
+	// SessionFS, if set, holds the session record at SessionPath. No disk image may include it, and only this node may write there.
+	SessionFS   vfs.FS
+	SessionPath string
 	// SegmentBytes is the target size of a log segment; 0 selects the default.
 	SegmentBytes int
 }
@@ -115,6 +119,8 @@ type Node struct {
 	group   *lifetime.Group
 	// reserve lets a voter on a full disk open its log and vote, in case no other has its entries.
 	reserve *disk.Reserve
+	// sessionFile belongs to the writer. It is nil if the node keeps no session record.
+	sessionFile *sessionFile
 	// holes is logstore.Store.Holes.
 	holes []logstore.Hole
 	// incarnation distinguishes this recovery from every other one with the same node id.
@@ -159,6 +165,8 @@ type Node struct {
 	earlyElection earlyElection
 	handovers     handoverBudget
 	recovery      recovery
+	session       session
+	peerSessions  peerSessions
 	snapshots     snapshots
 	// desiredVoters is empty until SetDesiredVoters.
 	desiredVoters []uint64
@@ -219,6 +227,7 @@ func Open(config Config) (*Node, error) {
 	if n.raft, err = raft.NewRawNode(newRaftConfig(config.NodeID, store.Log, &n.heldLog)); err != nil {
 		return nil, errors.Join(err, store.Files.Close())
 	}
+	n.openSession(!config.IsFirstStart && len(store.RepairPeers) == 0)
 
 	n.runLocked(func() {
 		n.startRecovery(store.RepairPeers, config.IsFirstStart)
@@ -237,7 +246,7 @@ func Open(config Config) (*Node, error) {
 	n.group.Start(n.runTicker)
 	n.group.StartPeriodic(compactionInterval, n.compactLog)
 	n.group.StartPeriodic(compactionInterval, n.replenishReserve)
-	n.group.StartPeriodic(clockSampleInterval, n.samplePeerClocks)
+	n.group.StartPeriodic(peerSampleInterval, n.samplePeers)
 	return n, nil
 }
 
@@ -258,6 +267,7 @@ func (n *Node) Close() error {
 	n.stop()
 	n.mutex.Unlock()
 	n.group.Stop()
+	n.sessionFile.close()
 	if err := n.files.Close(); err != nil && !hasFailed {
 		return err
 	}

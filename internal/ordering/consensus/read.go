@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/ordering/consensus/consensuspb"
 )
 
 // readRound is one confirmation of leadership, shared by the callers that arrived before it began.
@@ -18,6 +19,8 @@ type readRound struct {
 	index uint64
 	// confirmed is nil unless a caller needs only the confirmation.
 	confirmed chan struct{}
+	// claims travel in the round's heartbeats.
+	claims []*consensuspb.SessionClaim
 	// done is closed when index is applied, or after err is set.
 	done chan struct{}
 	err  error
@@ -36,7 +39,7 @@ type reads struct {
 func (n *Node) ReadIndex(ctx context.Context) error {
 	var round *readRound
 	err := error(errStopped)
-	if n.runLocked(func() { round, err = n.joinReadRound(false) }); err != nil {
+	if n.runLocked(func() { round, err = n.joinReadRound(nil) }); err != nil {
 		return err
 	}
 	return round.wait(ctx)
@@ -72,7 +75,8 @@ func (r *readRound) wait(ctx context.Context) error {
 	}
 }
 
-func (n *Node) joinReadRound(needsConfirmation bool) (*readRound, error) {
+// joinReadRound takes the claim of a query that needs only the confirmation, or nil.
+func (n *Node) joinReadRound(claim *consensuspb.SessionClaim) (*readRound, error) {
 	if n.leadership == nil {
 		return nil, n.newNotLeaderError()
 	}
@@ -82,8 +86,10 @@ func (n *Node) joinReadRound(needsConfirmation bool) (*readRound, error) {
 		r.next = &readRound{id: n.readRoundCount, startTime: time.Now(), done: make(chan struct{})}
 	}
 	round := r.next
-	if needsConfirmation && round.confirmed == nil {
-		round.confirmed = make(chan struct{})
+	if claim != nil {
+		if round.claims = append(round.claims, claim); round.confirmed == nil {
+			round.confirmed = make(chan struct{})
+		}
 	}
 	if r.running == nil {
 		n.startReadRound()

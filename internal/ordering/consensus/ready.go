@@ -61,6 +61,10 @@ func (n *Node) handleReady(ready raft.Ready) error {
 		n.deferSlowestVoter()
 		n.applySignal.Send()
 	}
+	if n.configuration != previousConfiguration {
+		// An admission under one configuration may have skipped a voter of another.
+		n.peerSessions.revokeAll()
+	}
 	hasCaughtUp := n.checkFloorReached()
 	if hasCaughtUp || ready.SoftState != nil || n.log.State.Term != previousState.Term || n.configuration != previousConfiguration {
 		n.publishStatus()

@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"math/rand/v2"
@@ -60,6 +61,7 @@ func (r *recovery) findRetainedPosition() LogPosition {
 func (n *Node) startRecovery(repairPeers []uint64, isFirstStart bool) {
 	incarnation := rand.Uint64() | 1
 	n.incarnation.Store(incarnation)
+	n.peerSessions.revokeAll()
 	r := &n.recovery
 	*r = recovery{startTime: time.Now(), restartTerm: r.restartTerm, repairPeers: repairPeers, heard: answerSet{}}
 	r.answers = answerSet{n.config.NodeID: n.describeState()}
@@ -71,7 +73,7 @@ func (n *Node) startRecovery(repairPeers []uint64, isFirstStart bool) {
 // isSufficient reports whether answers admit the node. A damaged log that names the node as the only
 // voter may merely have lost the later configurations.
 func (n *Node) isSufficient(answers, previous answerSet) bool {
-	if answers.findConfirmedLeader() != nil {
+	if answers.isConclusive(n.config.NodeID) {
 		return true
 	}
 	isAlone := slices.Equal(answers.listRequiredVoters(), []uint64{n.config.NodeID})
@@ -141,15 +143,16 @@ func (n *Node) runQueryRound(ctx context.Context) {
 	if !isRunning {
 		return
 	}
-	request := &consensuspb.QueryRequest{ShouldConfirmLeadership: true, MinTerm: loss.fenceTerm}
+	claim := &consensuspb.SessionClaim{NodeId: n.config.NodeID, SessionId: own.SessionId, WriteCount: own.WriteCount}
+	request := &consensuspb.QueryRequest{ShouldConfirmLeadership: true, MinTerm: loss.fenceTerm, Claim: claim}
 	answers := n.queryPeers(ctx, peerIDs, request, func(answers answerSet) bool {
 		answers[n.config.NodeID] = own
 		// A dormant voter that runs may know that its dormancy has ended.
 		isPending := slices.ContainsFunc(answers.findCommittedConfiguration().DormantVoters, func(id uint64) bool { return answers[id] == nil })
-		return answers.findConfirmedLeader() != nil || len(answers.listRequiredVoters()) > 1 && len(n.listMissingVoters(answers)) == 0 && !isPending
+		return answers.isConclusive(n.config.NodeID) || len(answers.listRequiredVoters()) > 1 && len(n.listMissingVoters(answers)) == 0 && !isPending
 	})
 	if time.Duration(own.UptimeMs)*time.Millisecond >= forwardingDelay {
-		n.addForwardedAnswers(ctx, answers, loss.fenceTerm)
+		n.addForwardedAnswers(ctx, answers, request)
 	}
 	answers[n.config.NodeID] = own
 	evidence := n.collectLossEvidence(ctx, startTime, loss, answers)
@@ -166,7 +169,7 @@ func (n *Node) runQueryRound(ctx context.Context) {
 				// No active voter reaches the floor, so this one must campaign.
 				n.suspendOwnDormancy(floor.Index, answers)
 			}
-			if !r.isAdmitted && answers.findConfirmedLeader() == nil {
+			if !r.isAdmitted && !answers.isConclusive(n.config.NodeID) {
 				r.restartTerm = term
 			}
 			n.adoptBounds(term, floor)
@@ -197,12 +200,13 @@ func (n *Node) listQueryTargets() []uint64 {
 func (n *Node) queryPeers(ctx context.Context, ids []uint64, request *consensuspb.QueryRequest, isEnough func(answerSet) bool) answerSet {
 	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
 	defer cancel()
-	return n.collectAnswers(ctx, ids, request, isEnough)
+	answers, _ := n.collectAnswers(ctx, ids, request, isEnough)
+	return answers
 }
 
 // collectAnswers asks the peers concurrently, and returns once all have answered or failed, or once
-// isEnough returns true for the answers so far.
-func (n *Node) collectAnswers(ctx context.Context, ids []uint64, request *consensuspb.QueryRequest, isEnough func(answerSet) bool) answerSet {
+// isEnough returns true for the answers so far. stoppedIDs are the peers whose errors satisfy isVoterStopped.
+func (n *Node) collectAnswers(ctx context.Context, ids []uint64, request *consensuspb.QueryRequest, isEnough func(answerSet) bool) (_ answerSet, stoppedIDs []uint64) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	answers := answerSet{}
@@ -210,19 +214,23 @@ func (n *Node) collectAnswers(ctx context.Context, ids []uint64, request *consen
 	var waitGroup sync.WaitGroup
 	for _, id := range ids {
 		waitGroup.Go(func() {
-			answer, err := queryMethod.Call(ctx, n.config.Peers.GetPeer(id), request)
+			peer := n.config.Peers.GetPeer(id)
+			answer, err := queryMethod.Call(ctx, peer, request)
+			mutex.Lock()
+			defer mutex.Unlock()
+			if err != nil && isVoterStopped(peer, err) {
+				stoppedIDs = append(stoppedIDs, id)
+			}
 			if err != nil || len(answer.Configurations) == 0 {
 				return
 			}
-			mutex.Lock()
-			defer mutex.Unlock()
 			if answers[id] = answer; isEnough(answers) {
 				cancel()
 			}
 		})
 	}
 	waitGroup.Wait()
-	return answers
+	return answers, stoppedIDs
 }
 
 // ListUnreadyVoters queries the other voters among voterIDs, and returns those that are recovering or dormant or do not answer
@@ -246,8 +254,13 @@ func (n *Node) handleQuery(ctx context.Context, request *consensuspb.QueryReques
 	var round *readRound
 	timeout := confirmationTimeout
 	isRunning := n.runLocked(func() {
-		if answer = n.describeState(); request.ShouldConfirmLeadership && n.leadership != nil {
-			round, _ = n.joinReadRound(true)
+		if answer = n.describeState(); !request.ShouldConfirmLeadership {
+			return
+		}
+		claim := cmp.Or(request.Claim, &consensuspb.SessionClaim{})
+		answer.IsClaimConfirmed = n.peerSessions.applyClaim(claim, n.config.Clock.ReadInstant()) && n.recovery.isComplete()
+		if n.leadership != nil {
+			round, _ = n.joinReadRound(claim)
 			timeout = min(timeout+time.Duration(n.timer.roundTrips.getRecurring())*tickInterval, queryTimeout/2)
 		}
 	})
@@ -277,6 +290,7 @@ func (n *Node) describeState() *consensuspb.QueryResponse {
 		Configurations: n.log.ListConfigurations(), IsDamaged: len(n.recovery.repairPeers) > 0, IsRecovering: !n.recovery.isComplete(), UptimeMs: n.getUptimeMs(),
 		RepairBound: n.files.GetRepairBound(), ReachableVoters: n.reachableVoters, StoredCommit: n.storedCommit,
 		SyncedTerm: n.log.GetSyncedTerm(), AwaitsPatches: n.awaitsPatches, CommitIndex: n.commitIndex.Load(),
+		SessionId: n.session.id, WriteCount: n.session.writeCount, IsSessionEstablished: n.isSessionEstablished(),
 	}
 }
 

@@ -15,6 +15,7 @@ import (
 //   - Two answers from every other voter, with no restart between them, so that all answers held at
 //     one instant. Recovering nodes answer too, so a cluster returns from a power loss by itself.
 //     Dormant voters are exempt, unless a forced recovery may have counted them (dormancy.go).
+//   - The confirmation of its session by voters that form a quorum with it (session.go).
 //
 // An old image also has an old configuration. So the second case needs the newest cluster map that the
 // node can find (Config.DescribeMapWait), and an answer from the voters of that map too.
@@ -133,6 +134,11 @@ func (answers answerSet) findConfirmedLeader() *consensuspb.QueryResponse {
 		}
 	}
 	return nil
+}
+
+// isConclusive reports whether answers admit the node ownID, whichever voters are missing.
+func (answers answerSet) isConclusive(ownID uint64) bool {
+	return answers.findConfirmedLeader() != nil || answers.isSessionConfirmed(ownID)
 }
 
 // isStableSince reports whether every required voter but lostIDs answered both now and in previous, which was

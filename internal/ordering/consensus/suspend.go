@@ -9,10 +9,12 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"github.com/palisade-docs/quire/internal/base/clock"
+	"github.com/palisade-docs/quire/internal/base/release"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/ordering/consensus/consensuspb"
 )
 
-const clockSampleInterval = time.Second
+const peerSampleInterval = time.Second
 
 // detectSuspend restarts the recovery if the node has not run for clock.MaxInactiveDuration. It precedes every input.
 func (n *Node) detectSuspend() {
@@ -32,7 +34,7 @@ func (n *Node) detectSuspend() {
 func (n *Node) getUptimeMs() uint64 { return uint64(time.Since(n.recovery.startTime).Milliseconds()) }
 
 // compareClocks restarts the recovery if the clock of a peer has gained clock.MaxInactiveDuration on this node's
-// since samplePeerClocks. That exposes a machine snapshot whose clocks were restored too. A delay of the message
+// since samplePeers. That exposes a machine snapshot whose clocks were restored too. A delay of the message
 // only lowers the gain.
 func (n *Node) compareClocks(p *peer, incarnation, uptimeMs uint64) {
 	if incarnation != p.clockIncarnation {
@@ -40,16 +42,21 @@ func (n *Node) compareClocks(p *peer, incarnation, uptimeMs uint64) {
 	}
 	if gap := time.Duration(uptimeMs)*time.Millisecond - time.Since(p.clockStart); gap > clock.MaxInactiveDuration {
 		n.heldLog.addRecord(slog.LevelWarn, "the clock fell behind that of another voter; the voter recovers as after a restart", "gap", gap)
+		// The node may have written to its log since the revert.
+		n.session.id = newSessionID()
 		n.restartRecovery()
 	}
 }
 
-// samplePeerClocks queries the other voters, because followers send each other no Raft messages.
-func (n *Node) samplePeerClocks(ctx context.Context) {
+// samplePeers queries the other voters, because followers send each other no Raft messages.
+func (n *Node) samplePeers(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, queryTimeout)
+	defer cancel()
+	n.runLocked(func() { n.peerSessions.beginSample(n.config.Clock.ReadInstant()) })
 	startTime := time.Now()
 	ids := slices.DeleteFunc(slices.Clone(n.GetStatus().Voters), func(id uint64) bool { return id == n.config.NodeID })
 	var quorumRoundTrip time.Duration
-	answers := n.queryPeers(ctx, ids, &consensuspb.QueryRequest{}, func(answers answerSet) bool {
+	answers, stoppedIDs := n.collectAnswers(ctx, ids, &consensuspb.QueryRequest{}, func(answers answerSet) bool {
 		if len(answers) == (len(ids)+1)/2 {
 			quorumRoundTrip = time.Since(startTime)
 		}
@@ -62,6 +69,10 @@ func (n *Node) samplePeerClocks(ctx context.Context) {
 			p := n.getPeer(id)
 			n.compareClocks(p, answer.Incarnation, answer.UptimeMs)
 			p.clockStart, p.clockIncarnation = startTime.Add(-time.Duration(answer.UptimeMs)*time.Millisecond), answer.Incarnation
+		}
+		// A leader of release 0.6.0 forwards no claim.
+		if topology.GetClusterVersion(n.config.View.GetState().Map.ClusterMap) >= release.ClusterVersion7 {
+			n.peerSessions.finishSample(n.configuration.Voters, n.config.NodeID, answers, stoppedIDs)
 		}
 	})
 }

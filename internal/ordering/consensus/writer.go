@@ -99,6 +99,7 @@ func isAcknowledgement(message *raftpb.Message) bool {
 func (n *Node) runWriter(ctx context.Context) {
 	var batch logstore.Batch
 	var responses []*raftpb.Message
+	var nextSession session
 	takeQueue := func() {
 		clear(batch.Writes)
 		clear(responses)
@@ -110,10 +111,15 @@ func (n *Node) runWriter(ctx context.Context) {
 		batch.Writes, queue.batch.Writes = queue.batch.Writes, batch.Writes[:0]
 		responses, queue.responses = queue.responses, responses[:0]
 		queue.isWriting, queue.elapsedTicks = len(batch.Writes) > 0, 0
+		// Before the admission, a write must not raise the claim of a reverted node.
+		if nextSession = n.session; n.recovery.isAdmitted {
+			nextSession.writeCount++
+		}
 	}
 	finishBatch := func() {
 		n.timer.syncs.addSample(n.writes.elapsedTicks)
 		n.log.MarkSynced(&batch)
+		n.session.writeCount = nextSession.writeCount
 		for _, response := range responses {
 			n.sendMessage(response)
 		}
@@ -133,7 +139,11 @@ func (n *Node) runWriter(ctx context.Context) {
 		}
 		for isRunning := n.runLocked(takeQueue); isRunning && len(batch.Writes) > 0; isRunning = n.runLocked(finishBatch) {
 			startTime := time.Now()
-			if err := n.files.WriteBatch(&batch); err != nil {
+			err := n.files.WriteBatch(&batch)
+			if err == nil {
+				err = n.sessionFile.recordBatch(nextSession, &batch)
+			}
+			if err != nil {
 				n.runLocked(func() { n.fail(fmt.Errorf("write the log: %w", err)) })
 				return
 			}

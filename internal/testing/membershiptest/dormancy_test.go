@@ -313,12 +313,33 @@ func TestVotersAtBothEndsOfABrokenLinkRestart(t *testing.T) {
 	}
 }
 
-func TestKnownIssueRestartSoonAfterTheDeathOfAVoterLeavesNoLeader(t *testing.T) {
+func TestVoterRestartsOnItsHostSoonAfterTheDeathOfAnother(t *testing.T) {
+	for name, stopNode := range map[string]func(*fixture, int){"killed": (*fixture).Kill, "terminated": (*fixture).Terminate} {
+		t.Run(name, func(t *testing.T) {
+			runCluster(t, testcluster.Options{NodeCount: 3}, func(_ *testing.T, f *fixture) {
+				indexes, client := f.listLeaderFirst(), f.Connect()
+				f.requireCommit(client)
+				time.Sleep(2 * time.Second)
+				f.Kill(indexes[0])
+				for _, index := range indexes[1:] {
+					stopNode(f, index)
+					time.Sleep(10 * time.Second)
+					f.Restart(index)
+					f.requireCommit(client)
+					time.Sleep(2 * time.Second)
+				}
+				f.requireObjects()
+			})
+		})
+	}
+}
+
+func TestKnownIssueRebootSoonAfterTheDeathOfAVoterLeavesNoLeader(t *testing.T) {
 	knownissue.ExpectFailure(t, "two running voters of three commit nothing")
 	runCluster(t, testcluster.Options{NodeCount: 3}, func(t *testing.T, f *fixture) {
 		indexes, client := f.listLeaderFirst(), f.Connect()
 		f.Kill(indexes[0])
-		f.Kill(indexes[1])
+		f.CutPower(indexes[1])
 		f.Restart(indexes[1])
 		time.Sleep(dormancyDelay)
 		err := f.putObject(client)

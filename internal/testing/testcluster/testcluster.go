@@ -61,6 +61,8 @@ type Cluster struct {
 	mutex  sync.Mutex
 	random *rand.Rand
 	disks  []*vfs.MemFS
+	// hosts has the session records, by node index. They survive all but a power cut.
+	hosts map[int]*vfs.MemFS
 	// processes has nil for a node that is down.
 	processes []*process
 }
@@ -78,7 +80,7 @@ type process struct {
 // Start starts and initializes a cluster, waits until it is healthy, and stops it when the test ends.
 func Start(t testing.TB, options Options) *Cluster {
 	t.Helper()
-	c := &Cluster{Network: simnet.New(options.Seed), t: t, options: options, random: rand.New(rand.NewPCG(options.Seed, 0))}
+	c := &Cluster{Network: simnet.New(options.Seed), t: t, options: options, hosts: map[int]*vfs.MemFS{}, random: rand.New(rand.NewPCG(options.Seed, 0))}
 	t.Cleanup(func() {
 		c.CutPower(c.getIndexes()...)
 	})
@@ -125,6 +127,15 @@ func (c *Cluster) GetFS(index int) vfs.FS {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	return c.disks[index]
+}
+
+func (c *Cluster) getHostFS(index int) vfs.FS {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.hosts[index] == nil {
+		c.hosts[index] = vfs.NewCrashableMem()
+	}
+	return c.hosts[index]
 }
 
 // GetClientConfig returns the configuration of a client that uses only the given nodes, or of one
@@ -241,7 +252,7 @@ func (c *Cluster) Restart(index int) {
 		DataDirectory: DataDirectory, AdvertiseAddress: address, Host: fmt.Sprintf("host%d", index),
 		Seeds:  c.getAddresses(slices.Delete(c.getIndexes(), index, index+1)),
 		Logger: slog.New(slog.NewTextHandler(c.t.Output(), &slog.HandlerOptions{Level: c.options.LogLevel})).With("index", index),
-		FS:     c.GetFS(index), Listener: listener,
+		FS:     c.GetFS(index), SessionFS: c.getHostFS(index), SessionDirectory: "/", Listener: listener,
 		Dial: func(ctx context.Context, address string) (net.Conn, error) {
 			connection, err := dial(ctx, address)
 			if err == nil && started.isKilled.Load() {
@@ -347,17 +358,17 @@ func (c *Cluster) stopProcess(index int, stopNode func(*node.Node) error) {
 }
 
 // Kill crashes a node's process. Its unsynced writes survive.
-func (c *Cluster) Kill(index int) { c.crashNodes([]int{index}, 100) }
+func (c *Cluster) Kill(index int) { c.crashNodes([]int{index}, 100, false) }
 
 // CutPower crashes nodes at one instant and drops their unsynced writes.
-func (c *Cluster) CutPower(indexes ...int) { c.crashNodes(indexes, 0) }
+func (c *Cluster) CutPower(indexes ...int) { c.crashNodes(indexes, 0, true) }
 
 // CutPowerPartially is CutPower, except that a random half of the unsynced blocks survives.
-func (c *Cluster) CutPowerPartially(indexes ...int) { c.crashNodes(indexes, 50) }
+func (c *Cluster) CutPowerPartially(indexes ...int) { c.crashNodes(indexes, 50, true) }
 
 // crashNodes disconnects the nodes before it copies their disks, so that nothing that a node
 // acknowledges is newer than the copy from which it restarts.
-func (c *Cluster) crashNodes(indexes []int, survivingPercent int) {
+func (c *Cluster) crashNodes(indexes []int, survivingPercent int, isReboot bool) {
 	var crashed []*process
 	for _, index := range indexes {
 		if running := c.takeProcess(index); running != nil {
@@ -369,6 +380,11 @@ func (c *Cluster) crashNodes(indexes []int, survivingPercent int) {
 	}
 	c.mutex.Lock()
 	for _, index := range indexes {
+		if isReboot {
+			delete(c.hosts, index)
+		} else if host := c.hosts[index]; host != nil {
+			c.hosts[index] = host.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(0, 0))})
+		}
 		c.disks[index] = c.disks[index].CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: survivingPercent, RNG: c.random})
 	}
 	c.mutex.Unlock()
@@ -392,9 +408,9 @@ func (c *Cluster) CopyDisk(index int) *vfs.MemFS {
 	return c.disks[index].CrashClone(vfs.CrashCloneCfg{})
 }
 
-// ReplaceDisk crashes a node and gives it disk.
+// ReplaceDisk crashes a node and gives it disk. The node's session record stays.
 func (c *Cluster) ReplaceDisk(index int, disk *vfs.MemFS) {
-	c.CutPower(index)
+	c.crashNodes([]int{index}, 0, false)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.disks[index] = disk

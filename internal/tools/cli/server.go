@@ -38,6 +38,8 @@ const (
 	minMemoryMiB = 512
 	// bootIDPath exists only on Linux. Without it, the advertised address alone identifies a host.
 	bootIDPath = "/proc/sys/kernel/random/boot_id"
+	// sharedMemoryDirectory outlasts the process, and is part of no disk image.
+	sharedMemoryDirectory = "/dev/shm"
 )
 
 func (inv *invocation) newServerCommand() *cobra.Command {
@@ -97,6 +99,9 @@ func (inv *invocation) runServer(ctx context.Context, flags serverFlags) error {
 	}
 	if bootID, err := os.ReadFile(bootIDPath); err == nil {
 		config.BootID = strings.TrimSpace(string(bootID))
+	}
+	if config.SessionDirectory, err = makeSessionDirectory(sharedMemoryDirectory); err != nil {
+		config.Logger.Warn("a voter keeps no session record here, so its restart needs a leader or all other voters", "error", err)
 	}
 	config.ExtractorCommand = []string{executable, extractorCommandName}
 	for err = runNode(ctx, config); errors.Is(err, membership.ErrRestartRequired); err = runNode(ctx, config) {

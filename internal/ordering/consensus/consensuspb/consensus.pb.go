@@ -482,8 +482,10 @@ type RaftMessage struct {
 	UptimeMs uint64 `protobuf:"varint,13,opt,name=uptime_ms,json=uptimeMs,proto3" json:"uptime_ms,omitempty"`
 	// An append without its entries, which are those of this message. The receiver completes it and sends it to forwarded_to.
 	// A message that only carries one has no type.
-	Forwarded     *RaftMessage `protobuf:"bytes,14,opt,name=forwarded,proto3" json:"forwarded,omitempty"`
-	ForwardedTo   uint64       `protobuf:"varint,15,opt,name=forwarded_to,json=forwardedTo,proto3" json:"forwarded_to,omitempty"`
+	Forwarded   *RaftMessage `protobuf:"bytes,14,opt,name=forwarded,proto3" json:"forwarded,omitempty"`
+	ForwardedTo uint64       `protobuf:"varint,15,opt,name=forwarded_to,json=forwardedTo,proto3" json:"forwarded_to,omitempty"`
+	// In a heartbeat: the claims of the queries that wait for this confirmation of the leader.
+	Claims        []*SessionClaim `protobuf:"bytes,16,rep,name=claims,proto3" json:"claims,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -623,6 +625,74 @@ func (x *RaftMessage) GetForwardedTo() uint64 {
 	return 0
 }
 
+func (x *RaftMessage) GetClaims() []*SessionClaim {
+	if x != nil {
+		return x.Claims
+	}
+	return nil
+}
+
+// SessionClaim names the session in which a recovering node runs. The zero value stands for a node of release 0.6.0.
+type SessionClaim struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	NodeId        uint64                 `protobuf:"varint,1,opt,name=node_id,json=nodeId,proto3" json:"node_id,omitempty"`
+	SessionId     uint64                 `protobuf:"fixed64,2,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
+	WriteCount    uint64                 `protobuf:"varint,3,opt,name=write_count,json=writeCount,proto3" json:"write_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SessionClaim) Reset() {
+	*x = SessionClaim{}
+	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SessionClaim) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SessionClaim) ProtoMessage() {}
+
+func (x *SessionClaim) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SessionClaim.ProtoReflect.Descriptor instead.
+func (*SessionClaim) Descriptor() ([]byte, []int) {
+	return file_internal_ordering_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *SessionClaim) GetNodeId() uint64 {
+	if x != nil {
+		return x.NodeId
+	}
+	return 0
+}
+
+func (x *SessionClaim) GetSessionId() uint64 {
+	if x != nil {
+		return x.SessionId
+	}
+	return 0
+}
+
+func (x *SessionClaim) GetWriteCount() uint64 {
+	if x != nil {
+		return x.WriteCount
+	}
+	return 0
+}
+
 type Empty struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -631,7 +701,7 @@ type Empty struct {
 
 func (x *Empty) Reset() {
 	*x = Empty{}
-	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[7]
+	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -643,7 +713,7 @@ func (x *Empty) String() string {
 func (*Empty) ProtoMessage() {}
 
 func (x *Empty) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[7]
+	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -656,7 +726,7 @@ func (x *Empty) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Empty.ProtoReflect.Descriptor instead.
 func (*Empty) Descriptor() ([]byte, []int) {
-	return file_internal_ordering_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{7}
+	return file_internal_ordering_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{8}
 }
 
 type QueryRequest struct {
@@ -666,14 +736,16 @@ type QueryRequest struct {
 	// The node adopts this term, if it is higher than its own, before it answers.
 	MinTerm uint64 `protobuf:"varint,2,opt,name=min_term,json=minTerm,proto3" json:"min_term,omitempty"`
 	// If not 0, the receiver forwards the request to this node, and returns that node's answer.
-	TargetId      uint64 `protobuf:"varint,3,opt,name=target_id,json=targetId,proto3" json:"target_id,omitempty"`
+	TargetId uint64 `protobuf:"varint,3,opt,name=target_id,json=targetId,proto3" json:"target_id,omitempty"`
+	// Set with should_confirm_leadership.
+	Claim         *SessionClaim `protobuf:"bytes,4,opt,name=claim,proto3" json:"claim,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *QueryRequest) Reset() {
 	*x = QueryRequest{}
-	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[8]
+	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -685,7 +757,7 @@ func (x *QueryRequest) String() string {
 func (*QueryRequest) ProtoMessage() {}
 
 func (x *QueryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[8]
+	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -698,7 +770,7 @@ func (x *QueryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryRequest.ProtoReflect.Descriptor instead.
 func (*QueryRequest) Descriptor() ([]byte, []int) {
-	return file_internal_ordering_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{8}
+	return file_internal_ordering_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *QueryRequest) GetShouldConfirmLeadership() bool {
@@ -720,6 +792,13 @@ func (x *QueryRequest) GetTargetId() uint64 {
 		return x.TargetId
 	}
 	return 0
+}
+
+func (x *QueryRequest) GetClaim() *SessionClaim {
+	if x != nil {
+		return x.Claim
+	}
+	return nil
 }
 
 // QueryResponse is the state of a node at an instant after the request arrived.
@@ -750,14 +829,21 @@ type QueryResponse struct {
 	// With is_damaged: entries of other voters may still extend the node's log.
 	AwaitsPatches bool `protobuf:"varint,15,opt,name=awaits_patches,json=awaitsPatches,proto3" json:"awaits_patches,omitempty"`
 	// The highest index that the node knows as committed. It is 0 from release 0.5.0.
-	CommitIndex   uint64 `protobuf:"varint,16,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CommitIndex uint64 `protobuf:"varint,16,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
+	// The node's session, and the number of log writes that its record has counted.
+	SessionId  uint64 `protobuf:"fixed64,17,opt,name=session_id,json=sessionId,proto3" json:"session_id,omitempty"`
+	WriteCount uint64 `protobuf:"varint,18,opt,name=write_count,json=writeCount,proto3" json:"write_count,omitempty"`
+	// The node has recovered, and has synced all that an earlier session may have acknowledged.
+	IsSessionEstablished bool `protobuf:"varint,19,opt,name=is_session_established,json=isSessionEstablished,proto3" json:"is_session_established,omitempty"`
+	// The node has recovered, and confirms the claim of the request.
+	IsClaimConfirmed bool `protobuf:"varint,20,opt,name=is_claim_confirmed,json=isClaimConfirmed,proto3" json:"is_claim_confirmed,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *QueryResponse) Reset() {
 	*x = QueryResponse{}
-	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[9]
+	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -769,7 +855,7 @@ func (x *QueryResponse) String() string {
 func (*QueryResponse) ProtoMessage() {}
 
 func (x *QueryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[9]
+	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -782,7 +868,7 @@ func (x *QueryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use QueryResponse.ProtoReflect.Descriptor instead.
 func (*QueryResponse) Descriptor() ([]byte, []int) {
-	return file_internal_ordering_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{9}
+	return file_internal_ordering_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *QueryResponse) GetIncarnation() uint64 {
@@ -890,6 +976,34 @@ func (x *QueryResponse) GetCommitIndex() uint64 {
 	return 0
 }
 
+func (x *QueryResponse) GetSessionId() uint64 {
+	if x != nil {
+		return x.SessionId
+	}
+	return 0
+}
+
+func (x *QueryResponse) GetWriteCount() uint64 {
+	if x != nil {
+		return x.WriteCount
+	}
+	return 0
+}
+
+func (x *QueryResponse) GetIsSessionEstablished() bool {
+	if x != nil {
+		return x.IsSessionEstablished
+	}
+	return false
+}
+
+func (x *QueryResponse) GetIsClaimConfirmed() bool {
+	if x != nil {
+		return x.IsClaimConfirmed
+	}
+	return false
+}
+
 // SnapshotPiece is one request of a snapshot transfer. The first has a base and no data.
 type SnapshotPiece struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -906,7 +1020,7 @@ type SnapshotPiece struct {
 
 func (x *SnapshotPiece) Reset() {
 	*x = SnapshotPiece{}
-	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[10]
+	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -918,7 +1032,7 @@ func (x *SnapshotPiece) String() string {
 func (*SnapshotPiece) ProtoMessage() {}
 
 func (x *SnapshotPiece) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[10]
+	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -931,7 +1045,7 @@ func (x *SnapshotPiece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotPiece.ProtoReflect.Descriptor instead.
 func (*SnapshotPiece) Descriptor() ([]byte, []int) {
-	return file_internal_ordering_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{10}
+	return file_internal_ordering_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *SnapshotPiece) GetTransferId() uint64 {
@@ -993,7 +1107,7 @@ type SnapshotPieceResponse struct {
 
 func (x *SnapshotPieceResponse) Reset() {
 	*x = SnapshotPieceResponse{}
-	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[11]
+	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1005,7 +1119,7 @@ func (x *SnapshotPieceResponse) String() string {
 func (*SnapshotPieceResponse) ProtoMessage() {}
 
 func (x *SnapshotPieceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[11]
+	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1018,7 +1132,7 @@ func (x *SnapshotPieceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotPieceResponse.ProtoReflect.Descriptor instead.
 func (*SnapshotPieceResponse) Descriptor() ([]byte, []int) {
-	return file_internal_ordering_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{11}
+	return file_internal_ordering_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *SnapshotPieceResponse) GetIsComplete() bool {
@@ -1040,7 +1154,7 @@ type ReadEntriesRequest struct {
 
 func (x *ReadEntriesRequest) Reset() {
 	*x = ReadEntriesRequest{}
-	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[12]
+	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1052,7 +1166,7 @@ func (x *ReadEntriesRequest) String() string {
 func (*ReadEntriesRequest) ProtoMessage() {}
 
 func (x *ReadEntriesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[12]
+	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1065,7 +1179,7 @@ func (x *ReadEntriesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadEntriesRequest.ProtoReflect.Descriptor instead.
 func (*ReadEntriesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_ordering_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{12}
+	return file_internal_ordering_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReadEntriesRequest) GetFirstIndex() uint64 {
@@ -1099,7 +1213,7 @@ type ReadEntriesResponse struct {
 
 func (x *ReadEntriesResponse) Reset() {
 	*x = ReadEntriesResponse{}
-	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[13]
+	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1111,7 +1225,7 @@ func (x *ReadEntriesResponse) String() string {
 func (*ReadEntriesResponse) ProtoMessage() {}
 
 func (x *ReadEntriesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[13]
+	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1124,7 +1238,7 @@ func (x *ReadEntriesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadEntriesResponse.ProtoReflect.Descriptor instead.
 func (*ReadEntriesResponse) Descriptor() ([]byte, []int) {
-	return file_internal_ordering_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{13}
+	return file_internal_ordering_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReadEntriesResponse) GetEntries() []*Entry {
@@ -1147,7 +1261,7 @@ type ReadBaseRequest struct {
 
 func (x *ReadBaseRequest) Reset() {
 	*x = ReadBaseRequest{}
-	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[14]
+	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1159,7 +1273,7 @@ func (x *ReadBaseRequest) String() string {
 func (*ReadBaseRequest) ProtoMessage() {}
 
 func (x *ReadBaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[14]
+	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1172,7 +1286,7 @@ func (x *ReadBaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadBaseRequest.ProtoReflect.Descriptor instead.
 func (*ReadBaseRequest) Descriptor() ([]byte, []int) {
-	return file_internal_ordering_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{14}
+	return file_internal_ordering_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *ReadBaseRequest) GetFrom() uint64 {
@@ -1206,7 +1320,7 @@ type ReadBaseResponse struct {
 
 func (x *ReadBaseResponse) Reset() {
 	*x = ReadBaseResponse{}
-	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[15]
+	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1218,7 +1332,7 @@ func (x *ReadBaseResponse) String() string {
 func (*ReadBaseResponse) ProtoMessage() {}
 
 func (x *ReadBaseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[15]
+	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1231,7 +1345,7 @@ func (x *ReadBaseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadBaseResponse.ProtoReflect.Descriptor instead.
 func (*ReadBaseResponse) Descriptor() ([]byte, []int) {
-	return file_internal_ordering_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{15}
+	return file_internal_ordering_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReadBaseResponse) GetBase() *Base {
@@ -1279,7 +1393,7 @@ const file_internal_ordering_consensus_consensuspb_consensus_proto_rawDesc = "" 
 	"\x05Entry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12)\n" +
 	"\x10is_configuration\x18\x02 \x01(\bR\x0fisConfiguration\x12\x12\n" +
-	"\x04data\x18\x03 \x01(\fR\x04data\"\xe8\x03\n" +
+	"\x04data\x18\x03 \x01(\fR\x04data\"\xa8\x04\n" +
 	"\vRaftMessage\x12\x12\n" +
 	"\x04type\x18\x01 \x01(\x05R\x04type\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12 \n" +
@@ -1298,12 +1412,20 @@ const file_internal_ordering_consensus_consensuspb_consensus_proto_rawDesc = "" 
 	"isDeferred\x12\x1b\n" +
 	"\tuptime_ms\x18\r \x01(\x04R\buptimeMs\x12C\n" +
 	"\tforwarded\x18\x0e \x01(\v2%.quire.internal.consensus.RaftMessageR\tforwarded\x12!\n" +
-	"\fforwarded_to\x18\x0f \x01(\x04R\vforwardedTo\"\a\n" +
-	"\x05Empty\"\x82\x01\n" +
+	"\fforwarded_to\x18\x0f \x01(\x04R\vforwardedTo\x12>\n" +
+	"\x06claims\x18\x10 \x03(\v2&.quire.internal.consensus.SessionClaimR\x06claims\"g\n" +
+	"\fSessionClaim\x12\x17\n" +
+	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x1d\n" +
+	"\n" +
+	"session_id\x18\x02 \x01(\x06R\tsessionId\x12\x1f\n" +
+	"\vwrite_count\x18\x03 \x01(\x04R\n" +
+	"writeCount\"\a\n" +
+	"\x05Empty\"\xc0\x01\n" +
 	"\fQueryRequest\x12:\n" +
 	"\x19should_confirm_leadership\x18\x01 \x01(\bR\x17shouldConfirmLeadership\x12\x19\n" +
 	"\bmin_term\x18\x02 \x01(\x04R\aminTerm\x12\x1b\n" +
-	"\ttarget_id\x18\x03 \x01(\x04R\btargetId\"\x8f\x05\n" +
+	"\ttarget_id\x18\x03 \x01(\x04R\btargetId\x12<\n" +
+	"\x05claim\x18\x04 \x01(\v2&.quire.internal.consensus.SessionClaimR\x05claim\"\xb3\x06\n" +
 	"\rQueryResponse\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x06R\vincarnation\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1b\n" +
@@ -1323,7 +1445,13 @@ const file_internal_ordering_consensus_consensuspb_consensus_proto_rawDesc = "" 
 	"\vsynced_term\x18\x0e \x01(\x04R\n" +
 	"syncedTerm\x12%\n" +
 	"\x0eawaits_patches\x18\x0f \x01(\bR\rawaitsPatches\x12!\n" +
-	"\fcommit_index\x18\x10 \x01(\x04R\vcommitIndexJ\x04\b\b\x10\t\"\xd1\x01\n" +
+	"\fcommit_index\x18\x10 \x01(\x04R\vcommitIndex\x12\x1d\n" +
+	"\n" +
+	"session_id\x18\x11 \x01(\x06R\tsessionId\x12\x1f\n" +
+	"\vwrite_count\x18\x12 \x01(\x04R\n" +
+	"writeCount\x124\n" +
+	"\x16is_session_established\x18\x13 \x01(\bR\x14isSessionEstablished\x12,\n" +
+	"\x12is_claim_confirmed\x18\x14 \x01(\bR\x10isClaimConfirmedJ\x04\b\b\x10\t\"\xd1\x01\n" +
 	"\rSnapshotPiece\x12\x1f\n" +
 	"\vtransfer_id\x18\x01 \x01(\x06R\n" +
 	"transferId\x12\x12\n" +
@@ -1363,7 +1491,7 @@ func file_internal_ordering_consensus_consensuspb_consensus_proto_rawDescGZIP() 
 	return file_internal_ordering_consensus_consensuspb_consensus_proto_rawDescData
 }
 
-var file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_internal_ordering_consensus_consensuspb_consensus_proto_goTypes = []any{
 	(*Configuration)(nil),         // 0: quire.internal.consensus.Configuration
 	(*Base)(nil),                  // 1: quire.internal.consensus.Base
@@ -1372,15 +1500,16 @@ var file_internal_ordering_consensus_consensuspb_consensus_proto_goTypes = []any
 	(*TailMarker)(nil),            // 4: quire.internal.consensus.TailMarker
 	(*Entry)(nil),                 // 5: quire.internal.consensus.Entry
 	(*RaftMessage)(nil),           // 6: quire.internal.consensus.RaftMessage
-	(*Empty)(nil),                 // 7: quire.internal.consensus.Empty
-	(*QueryRequest)(nil),          // 8: quire.internal.consensus.QueryRequest
-	(*QueryResponse)(nil),         // 9: quire.internal.consensus.QueryResponse
-	(*SnapshotPiece)(nil),         // 10: quire.internal.consensus.SnapshotPiece
-	(*SnapshotPieceResponse)(nil), // 11: quire.internal.consensus.SnapshotPieceResponse
-	(*ReadEntriesRequest)(nil),    // 12: quire.internal.consensus.ReadEntriesRequest
-	(*ReadEntriesResponse)(nil),   // 13: quire.internal.consensus.ReadEntriesResponse
-	(*ReadBaseRequest)(nil),       // 14: quire.internal.consensus.ReadBaseRequest
-	(*ReadBaseResponse)(nil),      // 15: quire.internal.consensus.ReadBaseResponse
+	(*SessionClaim)(nil),          // 7: quire.internal.consensus.SessionClaim
+	(*Empty)(nil),                 // 8: quire.internal.consensus.Empty
+	(*QueryRequest)(nil),          // 9: quire.internal.consensus.QueryRequest
+	(*QueryResponse)(nil),         // 10: quire.internal.consensus.QueryResponse
+	(*SnapshotPiece)(nil),         // 11: quire.internal.consensus.SnapshotPiece
+	(*SnapshotPieceResponse)(nil), // 12: quire.internal.consensus.SnapshotPieceResponse
+	(*ReadEntriesRequest)(nil),    // 13: quire.internal.consensus.ReadEntriesRequest
+	(*ReadEntriesResponse)(nil),   // 14: quire.internal.consensus.ReadEntriesResponse
+	(*ReadBaseRequest)(nil),       // 15: quire.internal.consensus.ReadBaseRequest
+	(*ReadBaseResponse)(nil),      // 16: quire.internal.consensus.ReadBaseResponse
 }
 var file_internal_ordering_consensus_consensuspb_consensus_proto_depIdxs = []int32{
 	0,  // 0: quire.internal.consensus.Base.configuration:type_name -> quire.internal.consensus.Configuration
@@ -1390,17 +1519,19 @@ var file_internal_ordering_consensus_consensuspb_consensus_proto_depIdxs = []int
 	3,  // 4: quire.internal.consensus.TailMarker.previous_entry:type_name -> quire.internal.consensus.Position
 	5,  // 5: quire.internal.consensus.RaftMessage.entries:type_name -> quire.internal.consensus.Entry
 	6,  // 6: quire.internal.consensus.RaftMessage.forwarded:type_name -> quire.internal.consensus.RaftMessage
-	0,  // 7: quire.internal.consensus.QueryResponse.configurations:type_name -> quire.internal.consensus.Configuration
-	3,  // 8: quire.internal.consensus.QueryResponse.repair_bound:type_name -> quire.internal.consensus.Position
-	3,  // 9: quire.internal.consensus.QueryResponse.stored_commit:type_name -> quire.internal.consensus.Position
-	1,  // 10: quire.internal.consensus.SnapshotPiece.base:type_name -> quire.internal.consensus.Base
-	5,  // 11: quire.internal.consensus.ReadEntriesResponse.entries:type_name -> quire.internal.consensus.Entry
-	1,  // 12: quire.internal.consensus.ReadBaseResponse.base:type_name -> quire.internal.consensus.Base
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	7,  // 7: quire.internal.consensus.RaftMessage.claims:type_name -> quire.internal.consensus.SessionClaim
+	7,  // 8: quire.internal.consensus.QueryRequest.claim:type_name -> quire.internal.consensus.SessionClaim
+	0,  // 9: quire.internal.consensus.QueryResponse.configurations:type_name -> quire.internal.consensus.Configuration
+	3,  // 10: quire.internal.consensus.QueryResponse.repair_bound:type_name -> quire.internal.consensus.Position
+	3,  // 11: quire.internal.consensus.QueryResponse.stored_commit:type_name -> quire.internal.consensus.Position
+	1,  // 12: quire.internal.consensus.SnapshotPiece.base:type_name -> quire.internal.consensus.Base
+	5,  // 13: quire.internal.consensus.ReadEntriesResponse.entries:type_name -> quire.internal.consensus.Entry
+	1,  // 14: quire.internal.consensus.ReadBaseResponse.base:type_name -> quire.internal.consensus.Base
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_internal_ordering_consensus_consensuspb_consensus_proto_init() }
@@ -1414,7 +1545,7 @@ func file_internal_ordering_consensus_consensuspb_consensus_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_ordering_consensus_consensuspb_consensus_proto_rawDesc), len(file_internal_ordering_consensus_consensuspb_consensus_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
