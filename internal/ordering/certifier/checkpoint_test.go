@@ -26,7 +26,7 @@ func (v *testVoter) commitAndCheckpoint() Record {
 }
 
 func readSnapshot(t *testing.T, voter *testVoter) (uint64, []byte) {
-	index, reader, err := voter.OpenSnapshot()
+	index, reader, err := voter.OpenSnapshot(nil)
 	requireNoError(t, err)
 	defer reader.Close()
 	stream, err := io.ReadAll(reader)
@@ -109,7 +109,7 @@ func TestDamageIsDetected(t *testing.T) {
 		machine, err := Open(config)
 		if err == nil {
 			defer machine.Close()
-			_, reader, openErr := machine.OpenSnapshot()
+			_, reader, openErr := machine.OpenSnapshot(nil)
 			requireNoError(t, openErr)
 			defer reader.Close()
 			_, err = machine.Apply(1000, encodeRecords(0, record))
@@ -172,7 +172,7 @@ func TestReadersRunConcurrentlyWithApply(t *testing.T) {
 	})
 	readers.Go(func() {
 		for source.GetVersion() <= commitCount {
-			index, reader, err := source.OpenSnapshot()
+			index, reader, err := source.OpenSnapshot(destination.SummarizeState())
 			if err == nil {
 				err = errors.Join(destination.RestoreSnapshot(index, reader), reader.Close())
 			}

@@ -160,7 +160,7 @@ func (d *crashingDisk) saveImage() {
 }
 
 func transferSnapshot(t testingT, source, destination *testVoter) {
-	index, reader, err := source.OpenSnapshot()
+	index, reader, err := source.OpenSnapshot(destination.SummarizeState())
 	requireNoError(t, err)
 	requireNoError(t, destination.RestoreSnapshot(index, reader))
 	requireNoError(t, reader.Close())

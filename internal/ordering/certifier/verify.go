@@ -23,7 +23,7 @@ func VerifyDirectory(fileSystem vfs.FS, directory string) (checkpointIndex uint6
 	if err != nil {
 		return 0, err
 	}
-	runs, err := outcomes.OpenRuns(checkpoint.OutcomeRuns)
+	runs, err := outcomes.OpenRuns(checkpoint.OutcomeRuns, 0)
 	if err == nil {
 		_, err = io.Copy(io.Discard, runs)
 		err = errors.Join(err, runs.Close())

@@ -18,12 +18,13 @@ import (
 // discardMachine keeps no state and never takes a checkpoint.
 type discardMachine struct{}
 
-func (discardMachine) SetEntryTerm(uint64)                          {}
-func (discardMachine) Prepare(uint64, []byte)                       {}
-func (discardMachine) Apply(uint64, []byte) (any, error)            { return nil, nil }
-func (discardMachine) GetCheckpointIndex() uint64                   { return 1 }
-func (discardMachine) OpenSnapshot() (uint64, io.ReadCloser, error) { return 0, nil, io.EOF }
-func (discardMachine) RestoreSnapshot(uint64, io.Reader) error      { return io.EOF }
+func (discardMachine) SetEntryTerm(uint64)                                {}
+func (discardMachine) Prepare(uint64, []byte)                             {}
+func (discardMachine) Apply(uint64, []byte) (any, error)                  { return nil, nil }
+func (discardMachine) GetCheckpointIndex() uint64                         { return 1 }
+func (discardMachine) SummarizeState() []byte                             { return nil }
+func (discardMachine) OpenSnapshot([]byte) (uint64, io.ReadCloser, error) { return 0, nil, io.EOF }
+func (discardMachine) RestoreSnapshot(uint64, io.Reader) error            { return io.EOF }
 
 // startBenchmarkLeader starts three voters on the real disk and the in-memory network.
 func startBenchmarkLeader(b *testing.B) *consensus.Node {

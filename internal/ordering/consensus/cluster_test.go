@@ -238,6 +238,12 @@ func (c *cluster) killNodes(ids ...uint64) {
 	waitGroup.Wait()
 }
 
+func (c *cluster) setClusterVersion(version release.ClusterVersion) {
+	clusterMap := c.Environments[1].View.GetState().Map.CloneVT()
+	clusterMap.Epoch, clusterMap.ClusterVersion = clusterMap.Epoch+1, uint32(version)
+	c.SetMap(clusterMap)
+}
+
 func (c *cluster) setBlocked(from, to uint64, isBlocked bool) {
 	c.Network.SetBlocked(environmenttest.GetAddress(from), environmenttest.GetAddress(to), isBlocked)
 }

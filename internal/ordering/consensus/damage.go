@@ -107,7 +107,7 @@ func (n *Node) startRepairTransfer(to uint64) {
 	n.snapshots.isSendingRepair = true
 	n.group.Start(func(ctx context.Context) {
 		defer n.runLocked(func() { n.snapshots.isSendingRepair = false })
-		index, reader, err := n.config.Machine.OpenSnapshot()
+		index, reader, err := n.config.Machine.OpenSnapshot(nil)
 		if err == nil {
 			defer reader.Close()
 			offer := &consensuspb.SnapshotPiece{TransferId: rand.Uint64(), From: n.config.NodeID, Term: repairTerm, Base: &consensuspb.Base{Index: index}}

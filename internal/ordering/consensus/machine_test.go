@@ -91,7 +91,9 @@ func (m *listMachine) storeCheckpoint(state machineState) error {
 	return durable.WriteFile(m.fs, checkpointPath, 1, encoded)
 }
 
-func (m *listMachine) OpenSnapshot() (uint64, io.ReadCloser, error) {
+func (*listMachine) SummarizeState() []byte { return nil }
+
+func (m *listMachine) OpenSnapshot([]byte) (uint64, io.ReadCloser, error) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	encoded, err := json.Marshal(m.checkpoint)

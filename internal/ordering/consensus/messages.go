@@ -21,6 +21,7 @@ var (
 		"consensus.Query.v1", transport.LaneConsensus)
 	snapshotMethod = transport.NewMethod[consensuspb.SnapshotPiece, consensuspb.SnapshotPieceResponse](
 		"consensus.Snapshot.v1", transport.LaneBulk)
+	summarizeStateMethod = transport.NewMethod[consensuspb.Empty, consensuspb.StateSummary]("consensus.SummarizeState.v1", transport.LaneBulk)
 )
 
 // peer is what the node knows about another node besides Raft's own state.

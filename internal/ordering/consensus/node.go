@@ -19,7 +19,9 @@ import (
 	"github.com/palisade-docs/quire/internal/base/clock"
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/lifetime"
+	"github.com/palisade-docs/quire/internal/base/release"
 	"github.com/palisade-docs/quire/internal/cluster/environment"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/ordering/consensus/consensuspb"
 	"github.com/palisade-docs/quire/internal/ordering/consensus/logstore"
 	"github.com/palisade-docs/quire/internal/storage/disk"
@@ -57,8 +59,10 @@ type StateMachine interface {
 	// GetCheckpointIndex returns the index above which the machine needs the entries again after a
 	// restart. It is durable, only rises, and is safe for concurrent use. A fresh machine returns 1.
 	GetCheckpointIndex() uint64
-	// OpenSnapshot streams the durable checkpoint, concurrently with Apply.
-	OpenSnapshot() (index uint64, reader io.ReadCloser, err error)
+	// SummarizeState describes the durable state, concurrently with Apply.
+	SummarizeState() []byte
+	// OpenSnapshot streams the durable checkpoint, concurrently with Apply. It may omit what the receiver's summary lists.
+	OpenSnapshot(summary []byte) (index uint64, reader io.ReadCloser, err error)
 	// RestoreSnapshot replaces all state, durably and atomically, and not concurrently with Apply.
 	// After an error, such as one from reader, the machine has its old state.
 	RestoreSnapshot(index uint64, reader io.Reader) error
@@ -218,6 +222,7 @@ func Open(config Config) (*Node, error) {
 		machineLock: make(chan struct{}, 1), reserve: reserve, storedCommit: store.Commit, isCheckpointMissing: store.IsCheckpointMissing,
 		applySignal: lifetime.NewSignal(), writeSignal: lifetime.NewSignal(), notifySignal: lifetime.NewSignal(),
 		configuration: store.Log.GetConfiguration(store.Log.State.Commit),
+		snapshots:     snapshots{delegated: map[uint64]*delegatedTransfer{}},
 		proposals:     map[uint64]*proposal{}, peers: map[uint64]*peer{}, writes: newWriteQueue(), timer: electionTimer{jitter: rand.Float64()},
 	}
 	n.awaitsPatches = (len(store.Holes) > 0 || store.IsCheckpointMissing) && !config.Patches.IsExhausted
@@ -237,6 +242,8 @@ func Open(config Config) (*Node, error) {
 	raftMethod.HandleInOrder(config.Server, n.handleMessage)
 	queryMethod.Handle(config.Server, n.handleQuery)
 	snapshotMethod.Handle(config.Server, n.handleSnapshotPiece)
+	summarizeStateMethod.Handle(config.Server, n.handleSummarizeState)
+	delegateSnapshotMethod.Handle(config.Server, n.handleDelegateSnapshot)
 	readEntriesMethod.Handle(config.Server, n.handleReadEntries)
 	readBaseMethod.Handle(config.Server, n.handleReadBase)
 	n.applySignal.Send()
@@ -324,6 +331,10 @@ func (n *Node) fail(err error) {
 		n.stop()
 		n.group.Start(func(context.Context) { n.config.OnFatal(fmt.Errorf("consensus: %w", err)) })
 	}
+}
+
+func (n *Node) hasClusterVersion7() bool {
+	return topology.GetClusterVersion(n.config.View.GetState().Map.ClusterMap) >= release.ClusterVersion7
 }
 
 func (n *Node) isVoter(id uint64) bool { return slices.Contains(n.configuration.Voters, id) }

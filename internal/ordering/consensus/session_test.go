@@ -138,9 +138,7 @@ func TestUnconfirmedSessionElectsNoLeader(t *testing.T) {
 			c.restartNodes(survivorID)
 		},
 		"cluster version 6": func(c *cluster, leaderID, restartedID, survivorID uint64) {
-			clusterMap := c.Environments[leaderID].View.GetState().Map.CloneVT()
-			clusterMap.Epoch, clusterMap.ClusterVersion = clusterMap.Epoch+1, uint32(release.ClusterVersion7-1)
-			c.SetMap(clusterMap)
+			c.setClusterVersion(release.ClusterVersion7 - 1)
 			c.killNodes(survivorID)
 			c.restartNodes(survivorID)
 			time.Sleep(observationDelay)

@@ -1,6 +1,7 @@
 package consensus_test
 
 import (
+	"flag"
 	"strings"
 	"testing"
 )
@@ -10,6 +11,8 @@ import (
 // Each voter has two hosts, and may restart on either with any disk image. The record on the present host is current. The one on the
 // other host is stale. When a recovered voter stops, every other node has observed its session, which is the most permissive case.
 // An admission by a session takes no term and no floor from the answers, which is weaker than the implemented rule.
+
+var isModelHuge = flag.Bool("consensus.hugemodel", false, "explore the bounds with over 20 million states too")
 
 // sessionVariant enables the sessions with keepsSessions. The other fields weaken their rule.
 type sessionVariant struct {
@@ -154,13 +157,13 @@ func TestRecoveryRuleWithSessions(t *testing.T) {
 	dormancy := newDormancyBounds(0b111, 0b100, membershipBounds{maxTerm: 2, maxRestarts: 2})
 	replacement := membershipBounds{plan: replacementOfOne, maxTerm: 2, maxRestarts: 2, seeds: 0b1111}
 	for name, test := range map[string]struct {
-		checkModel        func() (stateCount int, trace []string)
-		isUnsafe, isLarge bool
+		checkModel                func() (stateCount int, trace []string)
+		isUnsafe, isLarge, isHuge bool
 	}{
 		"3 voters":                 {checkModel: checkFixed(modelBounds{nodeCount: 3, maxTerm: 2, maxCampaigns: 2, maxRestarts: 3}, sessionVariant{})},
 		"3 voters, 3 terms":        {checkModel: checkFixed(modelBounds{nodeCount: 3, maxTerm: 3, maxCampaigns: 3, maxRestarts: 3}, sessionVariant{}), isLarge: true},
 		"3 voters, damage":         {checkModel: checkFixed(modelBounds{nodeCount: 3, maxTerm: 2, maxCampaigns: 2, maxRestarts: 3, allowsDamage: true}, sessionVariant{}), isLarge: true},
-		"5 voters":                 {checkModel: checkFixed(modelBounds{nodeCount: 5, maxTerm: 2, maxCampaigns: 2, maxRestarts: 2}, sessionVariant{}), isLarge: true},
+		"5 voters":                 {checkModel: checkFixed(modelBounds{nodeCount: 5, maxTerm: 2, maxCampaigns: 2, maxRestarts: 2}, sessionVariant{}), isHuge: true},
 		"no record":                {checkModel: checkFixed(threeVoters, sessionVariant{ignoresRecord: true}), isUnsafe: true},
 		"no revocation":            {checkModel: checkFixed(threeVoters, sessionVariant{skipsRevocation: true}), isUnsafe: true},
 		"revocation at the leader": {checkModel: checkFixed(threeVoters, sessionVariant{revokesAtLeaderOnly: true}), isUnsafe: true},
@@ -168,15 +171,18 @@ func TestRecoveryRuleWithSessions(t *testing.T) {
 		"dormancy":                         {checkModel: checkChanging(dormancy, sessionVariant{}), isLarge: true},
 		"dormancy, dormant confirmer":      {checkModel: checkChanging(dormancy, sessionVariant{countsDormantConfirmers: true}), isUnsafe: true, isLarge: true},
 		"dormancy, earlier observation":    {checkModel: checkChanging(dormancy, sessionVariant{outlivesConfigurations: true}), isUnsafe: true, isLarge: true},
-		"replacement":                      {checkModel: checkChanging(replacement, sessionVariant{}), isLarge: true},
-		"replacement, other configuration": {checkModel: checkChanging(replacement, sessionVariant{countsOtherConfigurations: true}), isUnsafe: true, isLarge: true},
+		"replacement":                      {checkModel: checkChanging(replacement, sessionVariant{}), isHuge: true},
+		"replacement, other configuration": {checkModel: checkChanging(replacement, sessionVariant{countsOtherConfigurations: true}), isUnsafe: true, isHuge: true},
 		"growth from 1":                    {checkModel: checkChanging(membershipBounds{plan: growthFromOne, maxTerm: 2, maxRestarts: 2, seeds: 0b111}, sessionVariant{})},
 		"shrinking to 1":                   {checkModel: checkChanging(membershipBounds{plan: shrinkingToOne, maxTerm: 2, maxRestarts: 2, seeds: 0b111}, sessionVariant{})},
-		"resumption":                       {checkModel: checkChanging(newResumptionBounds(membershipBounds{maxTerm: 3, maxRestarts: 2}), sessionVariant{}), isLarge: true},
+		"resumption":                       {checkModel: checkChanging(newResumptionBounds(membershipBounds{maxTerm: 3, maxRestarts: 2}), sessionVariant{}), isHuge: true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			if test.isLarge && !*isModelFull {
 				t.Skip("needs -consensus.fullmodel")
+			}
+			if test.isHuge && (!*isModelFull || !*isModelHuge) {
+				t.Skip("needs -consensus.fullmodel and -consensus.hugemodel")
 			}
 			t.Parallel()
 			stateCount, trace := test.checkModel()

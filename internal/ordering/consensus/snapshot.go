@@ -1,6 +1,7 @@
 package consensus
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -34,6 +35,8 @@ const (
 // snapshots is the state of snapshot transfers, except those that the node sends as the leader.
 type snapshots struct {
 	isSendingRepair bool
+	// delegated holds the latest transfer to each node that a leader has delegated to this one.
+	delegated map[uint64]*delegatedTransfer
 	// incoming is the latest transfer, or nil.
 	incoming *incomingSnapshot
 	// installedBase belongs to the snapshot that Raft was given last.
@@ -74,24 +77,59 @@ func (n *Node) startSnapshotTransfer(to uint64) {
 	})
 }
 
+// openSnapshotFor returns a snapshot without the state that the node to has.
+func (n *Node) openSnapshotFor(ctx context.Context, to uint64) (index uint64, _ io.ReadCloser, err error) {
+	var summary *consensuspb.StateSummary
+	if n.hasClusterVersion7() {
+		ctx, cancel := context.WithTimeout(ctx, snapshotPieceTimeout)
+		defer cancel()
+		if summary, err = summarizeStateMethod.Call(ctx, n.config.Peers.GetPeer(to), &consensuspb.Empty{}); err != nil {
+			return 0, nil, err
+		}
+	}
+	return n.config.Machine.OpenSnapshot(summary.GetData())
+}
+
+func (n *Node) handleSummarizeState(context.Context, *consensuspb.Empty) (*consensuspb.StateSummary, error) {
+	return &consensuspb.StateSummary{Data: n.config.Machine.SummarizeState()}, nil
+}
+
 func (n *Node) sendSnapshot(l *leadership, to uint64) error {
-	index, reader, err := n.config.Machine.OpenSnapshot()
+	index, snapshot, err := n.openSnapshotFor(l.ctx, to)
 	if err != nil {
 		return err
 	}
-	defer reader.Close()
-	piece := &consensuspb.SnapshotPiece{TransferId: rand.Uint64(), From: n.config.NodeID, Term: l.term}
+	defer snapshot.Close()
+	firstPiece, err := io.ReadAll(io.LimitReader(snapshot, snapshotPieceBytes))
+	if err != nil {
+		return fmt.Errorf("read the checkpoint at index %d: %w", index, err)
+	}
+	reader := io.MultiReader(bytes.NewReader(firstPiece), snapshot)
+	if len(firstPiece) == snapshotPieceBytes {
+		if restoredIndex, err := n.delegateSnapshot(l, to); err != nil {
+			n.config.Logger.Info("no follower has sent its checkpoint, so the leader sends its own", "to", to, "error", err)
+		} else if restoredIndex != 0 {
+			index, reader = restoredIndex, &bytes.Reader{}
+		}
+	}
+	offer := n.newSnapshotOffer(l, to, index)
+	if offer == nil {
+		return fmt.Errorf("checkpoint index %d is outside the committed log", index)
+	}
+	return n.sendSnapshotPieces(l.ctx, to, offer, reader)
+}
+
+// newSnapshotOffer returns the first piece of a snapshot at index, or nil if that is outside the committed log.
+func (n *Node) newSnapshotOffer(l *leadership, to, index uint64) (offer *consensuspb.SnapshotPiece) {
 	n.runLocked(func() {
 		// After a restart the checkpoint may be above the commit index. A leader's log holds it even so.
 		committedIndex := min(max(n.log.State.Commit, n.appliedIndex.Load()), n.log.GetLastIndex())
 		if n.leadership == l && index >= n.log.GetBaseIndex() && index <= committedIndex {
-			piece.Base, n.getPeer(to).snapshotIndex = n.log.DescribeBase(index), index
+			offer = &consensuspb.SnapshotPiece{TransferId: rand.Uint64(), From: n.config.NodeID, Term: l.term, Base: n.log.DescribeBase(index)}
+			n.getPeer(to).snapshotIndex = index
 		}
 	})
-	if piece.Base == nil {
-		return fmt.Errorf("checkpoint index %d is outside the committed log", index)
-	}
-	return n.sendSnapshotPieces(l.ctx, to, piece, reader)
+	return offer
 }
 
 // sendSnapshotPieces sends offer, and then the content of reader.
@@ -149,13 +187,16 @@ func (n *Node) acceptSnapshot(offer *consensuspb.SnapshotPiece) (isComplete bool
 		if n.recovery.isAdmitted || n.GetRetainedDamage() == nil || offer.Base.Index > n.storedCommit.Index {
 			return false, errcode.New(errcode.Unavailable, "node %d needs no checkpoint at index %d", n.config.NodeID, offer.Base.Index)
 		}
-	case len(offer.Base.GetConfiguration().GetVoters()) == 0:
+	case offer.IsFromFollower && offer.Term > n.log.State.Term:
+		// GetCommitPosition needs a term at or above that of the commit.
+		return false, errcode.New(errcode.Unavailable, "node %d has not reached term %d", n.config.NodeID, offer.Term)
+	case !offer.IsFromFollower && len(offer.Base.GetConfiguration().GetVoters()) == 0:
 		return false, errcode.New(errcode.InvalidArgument, "the snapshot at index %d has no voters", offer.Base.Index)
 	case !n.recovery.isAdmitted || offer.Term < n.log.State.Term:
 		return false, errcode.New(errcode.Unavailable, "node %d is recovering or has passed term %d", n.config.NodeID, offer.Term)
 	}
 	n.abortIncomingSnapshot(offer.Term + 1)
-	if offer.Term != repairTerm && offer.Base.Index <= n.log.State.Commit {
+	if isFromLeader(offer) && offer.Base.Index <= n.log.State.Commit {
 		n.installSnapshot(offer)
 		return true, nil
 	}
@@ -170,6 +211,11 @@ func (n *Node) acceptSnapshot(offer *consensuspb.SnapshotPiece) (isComplete bool
 		close(incoming.done)
 	})
 	return false, nil
+}
+
+// isFromLeader reports whether the transfer of offer also resets the log.
+func isFromLeader(offer *consensuspb.SnapshotPiece) bool {
+	return offer.Term != repairTerm && !offer.IsFromFollower
 }
 
 // abortIncomingSnapshot ends a transfer from a leader whose term is below term.
@@ -198,7 +244,7 @@ func (n *Node) restoreSnapshot(offer *consensuspb.SnapshotPiece, reader io.Reade
 			n.failProposalsAbove(0)
 			n.releaseReads()
 		}
-		if offer.Term != repairTerm {
+		if isFromLeader(offer) {
 			n.installSnapshot(offer)
 		}
 	})

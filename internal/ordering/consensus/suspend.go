@@ -9,8 +9,6 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"github.com/palisade-docs/quire/internal/base/clock"
-	"github.com/palisade-docs/quire/internal/base/release"
-	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/ordering/consensus/consensuspb"
 )
 
@@ -71,7 +69,7 @@ func (n *Node) samplePeers(ctx context.Context) {
 			p.clockStart, p.clockIncarnation = startTime.Add(-time.Duration(answer.UptimeMs)*time.Millisecond), answer.Incarnation
 		}
 		// A leader of release 0.6.0 forwards no claim.
-		if topology.GetClusterVersion(n.config.View.GetState().Map.ClusterMap) >= release.ClusterVersion7 {
+		if n.hasClusterVersion7() {
 			n.peerSessions.finishSample(n.configuration.Voters, n.config.NodeID, answers, stoppedIDs)
 		}
 	})

@@ -52,6 +52,7 @@ func TestInterruptedRecoveryStopsNoNode(t *testing.T) {
 		voters, others := f.splitByRole()
 		coordinator := others[0]
 		f.isolateNodes(voters[0])
+		f.CutPower(voters[1])
 		f.Restart(voters[1])
 		time.Sleep(failoverTimeout)
 		result := f.startRecovery(t.Context(), coordinator)

@@ -23,6 +23,36 @@ type defect struct {
 
 var defects = []defect{
 	{
+		"continue_session_on_old_image",
+		"ordering/consensus/sessionfile.go", " && stored.isInLog(n.log)", " && (stored.isInLog(n.log) || true)",
+		"ordering/consensus", "TestUnconfirmedSessionElectsNoLeader/^old_image$", `became the leader`,
+	},
+	{
+		"forward_no_session_claim",
+		"ordering/consensus/messages.go", "encoded.Claims = l.reads.running.claims", "_ = l",
+		"ordering/consensus", "TestUnconfirmedSessionElectsNoLeader/another_host", `became the leader`,
+	},
+	{
+		"confirm_reverted_write_count",
+		"ordering/consensus/session.go", " && claim.WriteCount >= observed.writeCount", "",
+		"ordering/consensus", "TestUnconfirmedSessionElectsNoLeader/observed_write", `became the leader`,
+	},
+	{
+		"confirm_session_after_silence",
+		"ordering/consensus/session.go", "|| !mayOthersCommit {", "|| !mayOthersCommit || true {",
+		"ordering/consensus", "TestUnconfirmedSessionElectsNoLeader/partition", `became the leader`,
+	},
+	{
+		"omit_decisions_of_the_receivers_last_version",
+		"ordering/certifier/outcomestore/partialtransfer.go", "it.value.Version >= r.firstVersion", "it.value.Version > r.firstVersion",
+		"ordering/certifier", "TestPartialSnapshot", `resend of record`,
+	},
+	{
+		"keep_decisions_across_a_version_gap",
+		"ordering/certifier/snapshot.go", "!slices.Equal(receiver.GapIds, sender.GapIds)", "slices.Contains(sender.GapIds, 0)",
+		"ordering/certifier", "TestSnapshotAfterAVersionGap", `resend of record|dropped record`,
+	},
+	{
 		"sweep_under_changed_retention",
 		"data/retention/inheritance.go", "r.startTimeMs, r.updateTimeMs = timeMs, timeMs", "_ = timeMs",
 		"data/retention", "TestChangeOfARetentionStopsTheRunningSweep", `the earlier row has isExpired=true`,

@@ -1067,9 +1067,11 @@ type Checkpoint struct {
 	// The tokens at the checkpoint index.
 	Tokens *topologypb.TokenTable `protobuf:"bytes,20,opt,name=tokens,proto3" json:"tokens,omitempty"`
 	// Replaces tokens in the checkpoint file, but not in a snapshot.
-	TokenDelta    *TokenDelta `protobuf:"bytes,21,opt,name=token_delta,json=tokenDelta,proto3" json:"token_delta,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	TokenDelta *TokenDelta `protobuf:"bytes,21,opt,name=token_delta,json=tokenDelta,proto3" json:"token_delta,omitempty"`
+	// Only in a snapshot: it omits the decisions below this version, which the receiver has.
+	FirstSentVersion uint64 `protobuf:"varint,40,opt,name=first_sent_version,json=firstSentVersion,proto3" json:"first_sent_version,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Checkpoint) Reset() {
@@ -1172,6 +1174,76 @@ func (x *Checkpoint) GetTokenDelta() *TokenDelta {
 	return nil
 }
 
+func (x *Checkpoint) GetFirstSentVersion() uint64 {
+	if x != nil {
+		return x.FirstSentVersion
+	}
+	return 0
+}
+
+// StoredDecisions describes the durable decisions of a voter that will receive a snapshot.
+type StoredDecisions struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Those of its Checkpoint.
+	DecidedIndex   uint64 `protobuf:"varint,1,opt,name=decided_index,json=decidedIndex,proto3" json:"decided_index,omitempty"`
+	DecidedVersion uint64 `protobuf:"varint,2,opt,name=decided_version,json=decidedVersion,proto3" json:"decided_version,omitempty"`
+	// The ids of the version gaps in its map.
+	GapIds        []uint64 `protobuf:"fixed64,3,rep,packed,name=gap_ids,json=gapIds,proto3" json:"gap_ids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoredDecisions) Reset() {
+	*x = StoredDecisions{}
+	mi := &file_internal_ordering_certifier_certifierpb_certifier_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoredDecisions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoredDecisions) ProtoMessage() {}
+
+func (x *StoredDecisions) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ordering_certifier_certifierpb_certifier_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoredDecisions.ProtoReflect.Descriptor instead.
+func (*StoredDecisions) Descriptor() ([]byte, []int) {
+	return file_internal_ordering_certifier_certifierpb_certifier_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *StoredDecisions) GetDecidedIndex() uint64 {
+	if x != nil {
+		return x.DecidedIndex
+	}
+	return 0
+}
+
+func (x *StoredDecisions) GetDecidedVersion() uint64 {
+	if x != nil {
+		return x.DecidedVersion
+	}
+	return 0
+}
+
+func (x *StoredDecisions) GetGapIds() []uint64 {
+	if x != nil {
+		return x.GapIds
+	}
+	return nil
+}
+
 // OutcomeRun describes one immutable, sorted file of outcomes.
 type OutcomeRun struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -1198,7 +1270,7 @@ type OutcomeRun struct {
 
 func (x *OutcomeRun) Reset() {
 	*x = OutcomeRun{}
-	mi := &file_internal_ordering_certifier_certifierpb_certifier_proto_msgTypes[15]
+	mi := &file_internal_ordering_certifier_certifierpb_certifier_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1210,7 +1282,7 @@ func (x *OutcomeRun) String() string {
 func (*OutcomeRun) ProtoMessage() {}
 
 func (x *OutcomeRun) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ordering_certifier_certifierpb_certifier_proto_msgTypes[15]
+	mi := &file_internal_ordering_certifier_certifierpb_certifier_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1223,7 +1295,7 @@ func (x *OutcomeRun) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OutcomeRun.ProtoReflect.Descriptor instead.
 func (*OutcomeRun) Descriptor() ([]byte, []int) {
-	return file_internal_ordering_certifier_certifierpb_certifier_proto_rawDescGZIP(), []int{15}
+	return file_internal_ordering_certifier_certifierpb_certifier_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *OutcomeRun) GetFileNumber() uint64 {
@@ -1318,7 +1390,7 @@ type TokenDelta struct {
 
 func (x *TokenDelta) Reset() {
 	*x = TokenDelta{}
-	mi := &file_internal_ordering_certifier_certifierpb_certifier_proto_msgTypes[16]
+	mi := &file_internal_ordering_certifier_certifierpb_certifier_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1330,7 +1402,7 @@ func (x *TokenDelta) String() string {
 func (*TokenDelta) ProtoMessage() {}
 
 func (x *TokenDelta) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ordering_certifier_certifierpb_certifier_proto_msgTypes[16]
+	mi := &file_internal_ordering_certifier_certifierpb_certifier_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1343,7 +1415,7 @@ func (x *TokenDelta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TokenDelta.ProtoReflect.Descriptor instead.
 func (*TokenDelta) Descriptor() ([]byte, []int) {
-	return file_internal_ordering_certifier_certifierpb_certifier_proto_rawDescGZIP(), []int{16}
+	return file_internal_ordering_certifier_certifierpb_certifier_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *TokenDelta) GetFileName() string {
@@ -1448,7 +1520,7 @@ const file_internal_ordering_certifier_certifierpb_certifier_proto_rawDesc = "" 
 	"\aversion\x18\x03 \x01(\x04R\aversion\"W\n" +
 	"\x14BundleFloorCandidate\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12%\n" +
-	"\x0econflict_floor\x18\x02 \x01(\x04R\rconflictFloor\"\xd8\x03\n" +
+	"\x0econflict_floor\x18\x02 \x01(\x04R\rconflictFloor\"\x86\x04\n" +
 	"\n" +
 	"Checkpoint\x12\x14\n" +
 	"\x05state\x18\x01 \x01(\fR\x05state\x12#\n" +
@@ -1461,7 +1533,12 @@ const file_internal_ordering_certifier_certifierpb_certifier_proto_rawDesc = "" 
 	"\x04pins\x18\b \x03(\v2\x1c.quire.internal.topology.PinR\x04pins\x12;\n" +
 	"\x06tokens\x18\x14 \x01(\v2#.quire.internal.topology.TokenTableR\x06tokens\x12E\n" +
 	"\vtoken_delta\x18\x15 \x01(\v2$.quire.internal.certifier.TokenDeltaR\n" +
-	"tokenDelta\"\x85\x03\n" +
+	"tokenDelta\x12,\n" +
+	"\x12first_sent_version\x18( \x01(\x04R\x10firstSentVersion\"x\n" +
+	"\x0fStoredDecisions\x12#\n" +
+	"\rdecided_index\x18\x01 \x01(\x04R\fdecidedIndex\x12'\n" +
+	"\x0fdecided_version\x18\x02 \x01(\x04R\x0edecidedVersion\x12\x17\n" +
+	"\agap_ids\x18\x03 \x03(\x06R\x06gapIds\"\x85\x03\n" +
 	"\n" +
 	"OutcomeRun\x12\x1f\n" +
 	"\vfile_number\x18\x01 \x01(\x04R\n" +
@@ -1498,7 +1575,7 @@ func file_internal_ordering_certifier_certifierpb_certifier_proto_rawDescGZIP() 
 	return file_internal_ordering_certifier_certifierpb_certifier_proto_rawDescData
 }
 
-var file_internal_ordering_certifier_certifierpb_certifier_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_internal_ordering_certifier_certifierpb_certifier_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_internal_ordering_certifier_certifierpb_certifier_proto_goTypes = []any{
 	(*Command)(nil),                // 0: quire.internal.certifier.Command
 	(*Tick)(nil),                   // 1: quire.internal.certifier.Tick
@@ -1515,15 +1592,16 @@ var file_internal_ordering_certifier_certifierpb_certifier_proto_goTypes = []any
 	(*WindowSample)(nil),           // 12: quire.internal.certifier.WindowSample
 	(*BundleFloorCandidate)(nil),   // 13: quire.internal.certifier.BundleFloorCandidate
 	(*Checkpoint)(nil),             // 14: quire.internal.certifier.Checkpoint
-	(*OutcomeRun)(nil),             // 15: quire.internal.certifier.OutcomeRun
-	(*TokenDelta)(nil),             // 16: quire.internal.certifier.TokenDelta
-	(*topologypb.TokenChange)(nil), // 17: quire.internal.topology.TokenChange
-	(*topologypb.ClusterMap)(nil),  // 18: quire.internal.topology.ClusterMap
-	(*topologypb.MapEdits)(nil),    // 19: quire.internal.topology.MapEdits
-	(*topologypb.KeyRange)(nil),    // 20: quire.internal.topology.KeyRange
-	(*topologypb.Watermarks)(nil),  // 21: quire.internal.topology.Watermarks
-	(*topologypb.Pin)(nil),         // 22: quire.internal.topology.Pin
-	(*topologypb.TokenTable)(nil),  // 23: quire.internal.topology.TokenTable
+	(*StoredDecisions)(nil),        // 15: quire.internal.certifier.StoredDecisions
+	(*OutcomeRun)(nil),             // 16: quire.internal.certifier.OutcomeRun
+	(*TokenDelta)(nil),             // 17: quire.internal.certifier.TokenDelta
+	(*topologypb.TokenChange)(nil), // 18: quire.internal.topology.TokenChange
+	(*topologypb.ClusterMap)(nil),  // 19: quire.internal.topology.ClusterMap
+	(*topologypb.MapEdits)(nil),    // 20: quire.internal.topology.MapEdits
+	(*topologypb.KeyRange)(nil),    // 21: quire.internal.topology.KeyRange
+	(*topologypb.Watermarks)(nil),  // 22: quire.internal.topology.Watermarks
+	(*topologypb.Pin)(nil),         // 23: quire.internal.topology.Pin
+	(*topologypb.TokenTable)(nil),  // 24: quire.internal.topology.TokenTable
 }
 var file_internal_ordering_certifier_certifierpb_certifier_proto_depIdxs = []int32{
 	1,  // 0: quire.internal.certifier.Command.tick:type_name -> quire.internal.certifier.Tick
@@ -1533,12 +1611,12 @@ var file_internal_ordering_certifier_certifierpb_certifier_proto_depIdxs = []int
 	6,  // 4: quire.internal.certifier.Command.remove_pin:type_name -> quire.internal.certifier.RemovePin
 	7,  // 5: quire.internal.certifier.Command.hold_lease:type_name -> quire.internal.certifier.HoldLease
 	4,  // 6: quire.internal.certifier.Command.raise_conflict_floor:type_name -> quire.internal.certifier.RaiseConflictFloor
-	17, // 7: quire.internal.certifier.Command.change_tokens:type_name -> quire.internal.topology.TokenChange
-	18, // 8: quire.internal.certifier.SetMap.map:type_name -> quire.internal.topology.ClusterMap
-	19, // 9: quire.internal.certifier.SetMap.edits:type_name -> quire.internal.topology.MapEdits
-	20, // 10: quire.internal.certifier.SetPin.range:type_name -> quire.internal.topology.KeyRange
-	21, // 11: quire.internal.certifier.State.watermarks:type_name -> quire.internal.topology.Watermarks
-	18, // 12: quire.internal.certifier.State.map:type_name -> quire.internal.topology.ClusterMap
+	18, // 7: quire.internal.certifier.Command.change_tokens:type_name -> quire.internal.topology.TokenChange
+	19, // 8: quire.internal.certifier.SetMap.map:type_name -> quire.internal.topology.ClusterMap
+	20, // 9: quire.internal.certifier.SetMap.edits:type_name -> quire.internal.topology.MapEdits
+	21, // 10: quire.internal.certifier.SetPin.range:type_name -> quire.internal.topology.KeyRange
+	22, // 11: quire.internal.certifier.State.watermarks:type_name -> quire.internal.topology.Watermarks
+	19, // 12: quire.internal.certifier.State.map:type_name -> quire.internal.topology.ClusterMap
 	10, // 13: quire.internal.certifier.State.lease_holds:type_name -> quire.internal.certifier.LeaseHold
 	11, // 14: quire.internal.certifier.State.key_window:type_name -> quire.internal.certifier.Window
 	11, // 15: quire.internal.certifier.State.conflict_window:type_name -> quire.internal.certifier.Window
@@ -1546,15 +1624,15 @@ var file_internal_ordering_certifier_certifierpb_certifier_proto_depIdxs = []int
 	11, // 17: quire.internal.certifier.State.outcome_window:type_name -> quire.internal.certifier.Window
 	11, // 18: quire.internal.certifier.State.journal_window:type_name -> quire.internal.certifier.Window
 	13, // 19: quire.internal.certifier.State.bundle_floor_candidates:type_name -> quire.internal.certifier.BundleFloorCandidate
-	22, // 20: quire.internal.certifier.State.next_pin_summary:type_name -> quire.internal.topology.Pin
-	22, // 21: quire.internal.certifier.State.pin_sweep_cursor:type_name -> quire.internal.topology.Pin
+	23, // 20: quire.internal.certifier.State.next_pin_summary:type_name -> quire.internal.topology.Pin
+	23, // 21: quire.internal.certifier.State.pin_sweep_cursor:type_name -> quire.internal.topology.Pin
 	9,  // 22: quire.internal.certifier.State.clock_spans:type_name -> quire.internal.certifier.ClockSpan
 	12, // 23: quire.internal.certifier.Window.samples:type_name -> quire.internal.certifier.WindowSample
-	15, // 24: quire.internal.certifier.Checkpoint.outcome_runs:type_name -> quire.internal.certifier.OutcomeRun
-	22, // 25: quire.internal.certifier.Checkpoint.pins:type_name -> quire.internal.topology.Pin
-	23, // 26: quire.internal.certifier.Checkpoint.tokens:type_name -> quire.internal.topology.TokenTable
-	16, // 27: quire.internal.certifier.Checkpoint.token_delta:type_name -> quire.internal.certifier.TokenDelta
-	23, // 28: quire.internal.certifier.TokenDelta.appended:type_name -> quire.internal.topology.TokenTable
+	16, // 24: quire.internal.certifier.Checkpoint.outcome_runs:type_name -> quire.internal.certifier.OutcomeRun
+	23, // 25: quire.internal.certifier.Checkpoint.pins:type_name -> quire.internal.topology.Pin
+	24, // 26: quire.internal.certifier.Checkpoint.tokens:type_name -> quire.internal.topology.TokenTable
+	17, // 27: quire.internal.certifier.Checkpoint.token_delta:type_name -> quire.internal.certifier.TokenDelta
+	24, // 28: quire.internal.certifier.TokenDelta.appended:type_name -> quire.internal.topology.TokenTable
 	29, // [29:29] is the sub-list for method output_type
 	29, // [29:29] is the sub-list for method input_type
 	29, // [29:29] is the sub-list for extension type_name
@@ -1583,7 +1661,7 @@ func file_internal_ordering_certifier_certifierpb_certifier_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_ordering_certifier_certifierpb_certifier_proto_rawDesc), len(file_internal_ordering_certifier_certifierpb_certifier_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

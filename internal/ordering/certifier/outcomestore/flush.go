@@ -92,6 +92,11 @@ func needsMerge(runs []*run) bool {
 func (s *Store) mergeRuns(ctx context.Context, inputs []*run, floors Floors) (*run, error) {
 	oldest, newest := inputs[0].info, inputs[len(inputs)-1].info
 	info := &certifierpb.OutcomeRun{Level: newest.Level + 1, MinVersion: oldest.MinVersion, MaxVersion: newest.MaxVersion}
+	return s.rewriteRuns(ctx, inputs, info, floors.isVisible)
+}
+
+// rewriteRuns writes the decisions of inputs that isKept accepts to one run with the level and the version bounds of info.
+func (s *Store) rewriteRuns(ctx context.Context, inputs []*run, info *certifierpb.OutcomeRun, isKept func(item) bool) (*run, error) {
 	var cursors []*runCursor
 	for _, input := range slices.Backward(inputs) {
 		if cursor := input.seekBlock(Key{}); cursor.advance() {
@@ -105,7 +110,7 @@ func (s *Store) mergeRuns(ctx context.Context, inputs []*run, floors Floors) (*r
 		for len(cursors) > 0 && ctx.Err() == nil {
 			index := findSmallestCursor(cursors)
 			cursor := cursors[index]
-			if floors.isVisible(cursor.item) && (info.OutcomeCount == 0 || cursor.item.key != previous) {
+			if isKept(cursor.item) && (info.OutcomeCount == 0 || cursor.item.key != previous) {
 				writer.add(cursor.item)
 				previous = cursor.item.key
 			}

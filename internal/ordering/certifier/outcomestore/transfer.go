@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/palisade-docs/quire/internal/base/codec"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/ordering/certifier/certifierpb"
 	"github.com/palisade-docs/quire/internal/storage/durable"
 )
@@ -57,12 +58,15 @@ func (s *runStream) Close() error {
 	return err
 }
 
-// OpenRuns returns the verified concatenation of the given runs. The caller ensures that they are
+// OpenRuns returns a verified stream of the decisions of the given runs from firstVersion on. The caller ensures that they are
 // the last committed list during the call. The stream stays readable when they are removed later.
-func (s *Store) OpenRuns(infos []*certifierpb.OutcomeRun) (io.ReadCloser, error) {
+func (s *Store) OpenRuns(infos []*certifierpb.OutcomeRun, firstVersion keyspace.Version) (io.ReadCloser, error) {
 	stream := &runStream{}
 	var readers []io.Reader
 	for _, info := range infos {
+		if info.MaxVersion < firstVersion {
+			continue
+		}
 		path := s.getPath(info.FileNumber)
 		file, err := s.fileSystem.Open(path)
 		if errors.Is(err, fs.ErrNotExist) {
@@ -72,25 +76,39 @@ func (s *Store) OpenRuns(infos []*certifierpb.OutcomeRun) (io.ReadCloser, error)
 			return nil, errors.Join(err, stream.Close())
 		}
 		stream.files = append(stream.files, file)
-		readers = append(readers, &verifyingReader{source: file, name: path, info: info})
+		if info.MinVersion < firstVersion {
+			readers = append(readers, &suffixReader{run: &run{info: info, path: path, file: file, cache: &s.pages}, firstVersion: firstVersion})
+		} else {
+			readers = append(readers, &verifyingReader{source: file, name: path, info: info})
+		}
 	}
 	stream.Reader = io.MultiReader(readers...)
 	return stream, nil
 }
 
-// Restore replaces the floors and all decisions with the runs in source, a stream from OpenRuns of
-// another store. It calls commit like Flush, with local file numbers. If it fails before that,
-// the store is unchanged. It is not concurrent with Put, Freeze or Advance.
-func (s *Store) Restore(source io.Reader, infos []*certifierpb.OutcomeRun, floors Floors, commit func([]*certifierpb.OutcomeRun) error) (err error) {
+// Restore replaces the floors, and the decisions from firstVersion on, with those in source, a stream from OpenRuns of
+// another store. The runs must hold all earlier decisions that are visible at floors. It calls
+// commit like Flush, with local file numbers. If it fails before that, the store is unchanged.
+// It is not concurrent with Put, Freeze or Advance.
+func (s *Store) Restore(source io.Reader, infos []*certifierpb.OutcomeRun, firstVersion keyspace.Version, floors Floors, commit func([]*certifierpb.OutcomeRun) error) (err error) {
 	previousRuns := s.runs
 	var runs []*run
-	defer func() { err = errors.Join(err, s.releaseRuns(slices.Concat(previousRuns, runs))) }()
+	defer func() {
+		err = errors.Join(err, s.releaseRuns(slices.Concat(previousRuns, subtractRuns(runs, previousRuns))))
+	}()
 	for _, info := range infos {
-		received, err := s.receiveRun(source, info)
+		if info.MaxVersion < firstVersion {
+			continue
+		}
+		received, err := s.receiveRun(source, info, firstVersion)
 		if err != nil {
 			return errors.Join(err, s.removeUnusedFiles())
 		}
 		runs = append(runs, received)
+	}
+	keptRuns, err := s.selectRunsBefore(firstVersion)
+	if runs = append(keptRuns, runs...); err != nil {
+		return errors.Join(fmt.Errorf("%w: %w", ErrOwnRun, err), s.removeUnusedFiles())
 	}
 	// A concurrent Get must not take the absence of a dropped decision for "undecided".
 	if err := s.commitRuns(runs, func(infos []*certifierpb.OutcomeRun) error {
@@ -106,7 +124,10 @@ func (s *Store) Restore(source io.Reader, infos []*certifierpb.OutcomeRun, floor
 	return s.removeUnusedFiles()
 }
 
-func (s *Store) receiveRun(source io.Reader, remoteInfo *certifierpb.OutcomeRun) (*run, error) {
+func (s *Store) receiveRun(source io.Reader, remoteInfo *certifierpb.OutcomeRun, firstVersion keyspace.Version) (*run, error) {
+	if remoteInfo.MinVersion < firstVersion {
+		return s.receiveSuffix(source, remoteInfo, firstVersion)
+	}
 	info := remoteInfo.CloneVT()
 	info.FileNumber = s.allocateFileNumber()
 	if err := s.createFile(info.FileNumber, func(file vfs.File) error {

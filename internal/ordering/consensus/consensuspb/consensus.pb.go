@@ -1006,16 +1006,18 @@ func (x *QueryResponse) GetIsClaimConfirmed() bool {
 
 // SnapshotPiece is one request of a snapshot transfer. The first has a base and no data.
 type SnapshotPiece struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	TransferId    uint64                 `protobuf:"fixed64,1,opt,name=transfer_id,json=transferId,proto3" json:"transfer_id,omitempty"`
-	From          uint64                 `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
-	Term          uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
-	Base          *Base                  `protobuf:"bytes,4,opt,name=base,proto3" json:"base,omitempty"`
-	Offset        uint64                 `protobuf:"varint,5,opt,name=offset,proto3" json:"offset,omitempty"`
-	Data          []byte                 `protobuf:"bytes,6,opt,name=data,proto3" json:"data,omitempty"`
-	IsLast        bool                   `protobuf:"varint,7,opt,name=is_last,json=isLast,proto3" json:"is_last,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	TransferId uint64                 `protobuf:"fixed64,1,opt,name=transfer_id,json=transferId,proto3" json:"transfer_id,omitempty"`
+	From       uint64                 `protobuf:"varint,2,opt,name=from,proto3" json:"from,omitempty"`
+	Term       uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	Base       *Base                  `protobuf:"bytes,4,opt,name=base,proto3" json:"base,omitempty"`
+	Offset     uint64                 `protobuf:"varint,5,opt,name=offset,proto3" json:"offset,omitempty"`
+	Data       []byte                 `protobuf:"bytes,6,opt,name=data,proto3" json:"data,omitempty"`
+	IsLast     bool                   `protobuf:"varint,7,opt,name=is_last,json=isLast,proto3" json:"is_last,omitempty"`
+	// A follower of term sends the transfer. It restores only the state machine, and base has only an index.
+	IsFromFollower bool `protobuf:"varint,8,opt,name=is_from_follower,json=isFromFollower,proto3" json:"is_from_follower,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SnapshotPiece) Reset() {
@@ -1097,6 +1099,181 @@ func (x *SnapshotPiece) GetIsLast() bool {
 	return false
 }
 
+func (x *SnapshotPiece) GetIsFromFollower() bool {
+	if x != nil {
+		return x.IsFromFollower
+	}
+	return false
+}
+
+// StateSummary is the result of StateMachine.SummarizeState.
+type StateSummary struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Data          []byte                 `protobuf:"bytes,1,opt,name=data,proto3" json:"data,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StateSummary) Reset() {
+	*x = StateSummary{}
+	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StateSummary) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StateSummary) ProtoMessage() {}
+
+func (x *StateSummary) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StateSummary.ProtoReflect.Descriptor instead.
+func (*StateSummary) Descriptor() ([]byte, []int) {
+	return file_internal_ordering_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *StateSummary) GetData() []byte {
+	if x != nil {
+		return x.Data
+	}
+	return nil
+}
+
+// DelegateSnapshotRequest makes a follower send its checkpoint to another node. A repetition asks for the progress.
+type DelegateSnapshotRequest struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	TransferId uint64                 `protobuf:"fixed64,1,opt,name=transfer_id,json=transferId,proto3" json:"transfer_id,omitempty"`
+	To         uint64                 `protobuf:"varint,2,opt,name=to,proto3" json:"to,omitempty"`
+	Term       uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	// The base of the leader's log. The follower waits until its checkpoint has reached it.
+	MinIndex      uint64 `protobuf:"varint,4,opt,name=min_index,json=minIndex,proto3" json:"min_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DelegateSnapshotRequest) Reset() {
+	*x = DelegateSnapshotRequest{}
+	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DelegateSnapshotRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DelegateSnapshotRequest) ProtoMessage() {}
+
+func (x *DelegateSnapshotRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DelegateSnapshotRequest.ProtoReflect.Descriptor instead.
+func (*DelegateSnapshotRequest) Descriptor() ([]byte, []int) {
+	return file_internal_ordering_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *DelegateSnapshotRequest) GetTransferId() uint64 {
+	if x != nil {
+		return x.TransferId
+	}
+	return 0
+}
+
+func (x *DelegateSnapshotRequest) GetTo() uint64 {
+	if x != nil {
+		return x.To
+	}
+	return 0
+}
+
+func (x *DelegateSnapshotRequest) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *DelegateSnapshotRequest) GetMinIndex() uint64 {
+	if x != nil {
+		return x.MinIndex
+	}
+	return 0
+}
+
+type DelegateSnapshotResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The index of the checkpoint once the node has it, and otherwise 0.
+	RestoredIndex uint64 `protobuf:"varint,1,opt,name=restored_index,json=restoredIndex,proto3" json:"restored_index,omitempty"`
+	SentBytes     uint64 `protobuf:"varint,2,opt,name=sent_bytes,json=sentBytes,proto3" json:"sent_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DelegateSnapshotResponse) Reset() {
+	*x = DelegateSnapshotResponse{}
+	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DelegateSnapshotResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DelegateSnapshotResponse) ProtoMessage() {}
+
+func (x *DelegateSnapshotResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DelegateSnapshotResponse.ProtoReflect.Descriptor instead.
+func (*DelegateSnapshotResponse) Descriptor() ([]byte, []int) {
+	return file_internal_ordering_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *DelegateSnapshotResponse) GetRestoredIndex() uint64 {
+	if x != nil {
+		return x.RestoredIndex
+	}
+	return 0
+}
+
+func (x *DelegateSnapshotResponse) GetSentBytes() uint64 {
+	if x != nil {
+		return x.SentBytes
+	}
+	return 0
+}
+
 type SnapshotPieceResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The receiver has the snapshot's state and needs no further piece.
@@ -1107,7 +1284,7 @@ type SnapshotPieceResponse struct {
 
 func (x *SnapshotPieceResponse) Reset() {
 	*x = SnapshotPieceResponse{}
-	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[12]
+	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1119,7 +1296,7 @@ func (x *SnapshotPieceResponse) String() string {
 func (*SnapshotPieceResponse) ProtoMessage() {}
 
 func (x *SnapshotPieceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[12]
+	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1132,7 +1309,7 @@ func (x *SnapshotPieceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotPieceResponse.ProtoReflect.Descriptor instead.
 func (*SnapshotPieceResponse) Descriptor() ([]byte, []int) {
-	return file_internal_ordering_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{12}
+	return file_internal_ordering_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *SnapshotPieceResponse) GetIsComplete() bool {
@@ -1154,7 +1331,7 @@ type ReadEntriesRequest struct {
 
 func (x *ReadEntriesRequest) Reset() {
 	*x = ReadEntriesRequest{}
-	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[13]
+	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1166,7 +1343,7 @@ func (x *ReadEntriesRequest) String() string {
 func (*ReadEntriesRequest) ProtoMessage() {}
 
 func (x *ReadEntriesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[13]
+	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1179,7 +1356,7 @@ func (x *ReadEntriesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadEntriesRequest.ProtoReflect.Descriptor instead.
 func (*ReadEntriesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_ordering_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{13}
+	return file_internal_ordering_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ReadEntriesRequest) GetFirstIndex() uint64 {
@@ -1213,7 +1390,7 @@ type ReadEntriesResponse struct {
 
 func (x *ReadEntriesResponse) Reset() {
 	*x = ReadEntriesResponse{}
-	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[14]
+	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1225,7 +1402,7 @@ func (x *ReadEntriesResponse) String() string {
 func (*ReadEntriesResponse) ProtoMessage() {}
 
 func (x *ReadEntriesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[14]
+	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1238,7 +1415,7 @@ func (x *ReadEntriesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadEntriesResponse.ProtoReflect.Descriptor instead.
 func (*ReadEntriesResponse) Descriptor() ([]byte, []int) {
-	return file_internal_ordering_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{14}
+	return file_internal_ordering_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ReadEntriesResponse) GetEntries() []*Entry {
@@ -1261,7 +1438,7 @@ type ReadBaseRequest struct {
 
 func (x *ReadBaseRequest) Reset() {
 	*x = ReadBaseRequest{}
-	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[15]
+	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1273,7 +1450,7 @@ func (x *ReadBaseRequest) String() string {
 func (*ReadBaseRequest) ProtoMessage() {}
 
 func (x *ReadBaseRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[15]
+	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1286,7 +1463,7 @@ func (x *ReadBaseRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadBaseRequest.ProtoReflect.Descriptor instead.
 func (*ReadBaseRequest) Descriptor() ([]byte, []int) {
-	return file_internal_ordering_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{15}
+	return file_internal_ordering_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReadBaseRequest) GetFrom() uint64 {
@@ -1320,7 +1497,7 @@ type ReadBaseResponse struct {
 
 func (x *ReadBaseResponse) Reset() {
 	*x = ReadBaseResponse{}
-	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[16]
+	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1332,7 +1509,7 @@ func (x *ReadBaseResponse) String() string {
 func (*ReadBaseResponse) ProtoMessage() {}
 
 func (x *ReadBaseResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[16]
+	mi := &file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1345,7 +1522,7 @@ func (x *ReadBaseResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReadBaseResponse.ProtoReflect.Descriptor instead.
 func (*ReadBaseResponse) Descriptor() ([]byte, []int) {
-	return file_internal_ordering_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{16}
+	return file_internal_ordering_consensus_consensuspb_consensus_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReadBaseResponse) GetBase() *Base {
@@ -1451,7 +1628,7 @@ const file_internal_ordering_consensus_consensuspb_consensus_proto_rawDesc = "" 
 	"\vwrite_count\x18\x12 \x01(\x04R\n" +
 	"writeCount\x124\n" +
 	"\x16is_session_established\x18\x13 \x01(\bR\x14isSessionEstablished\x12,\n" +
-	"\x12is_claim_confirmed\x18\x14 \x01(\bR\x10isClaimConfirmedJ\x04\b\b\x10\t\"\xd1\x01\n" +
+	"\x12is_claim_confirmed\x18\x14 \x01(\bR\x10isClaimConfirmedJ\x04\b\b\x10\t\"\xfb\x01\n" +
 	"\rSnapshotPiece\x12\x1f\n" +
 	"\vtransfer_id\x18\x01 \x01(\x06R\n" +
 	"transferId\x12\x12\n" +
@@ -1460,7 +1637,20 @@ const file_internal_ordering_consensus_consensuspb_consensus_proto_rawDesc = "" 
 	"\x04base\x18\x04 \x01(\v2\x1e.quire.internal.consensus.BaseR\x04base\x12\x16\n" +
 	"\x06offset\x18\x05 \x01(\x04R\x06offset\x12\x12\n" +
 	"\x04data\x18\x06 \x01(\fR\x04data\x12\x17\n" +
-	"\ais_last\x18\a \x01(\bR\x06isLast\"8\n" +
+	"\ais_last\x18\a \x01(\bR\x06isLast\x12(\n" +
+	"\x10is_from_follower\x18\b \x01(\bR\x0eisFromFollower\"\"\n" +
+	"\fStateSummary\x12\x12\n" +
+	"\x04data\x18\x01 \x01(\fR\x04data\"{\n" +
+	"\x17DelegateSnapshotRequest\x12\x1f\n" +
+	"\vtransfer_id\x18\x01 \x01(\x06R\n" +
+	"transferId\x12\x0e\n" +
+	"\x02to\x18\x02 \x01(\x04R\x02to\x12\x12\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x1b\n" +
+	"\tmin_index\x18\x04 \x01(\x04R\bminIndex\"`\n" +
+	"\x18DelegateSnapshotResponse\x12%\n" +
+	"\x0erestored_index\x18\x01 \x01(\x04R\rrestoredIndex\x12\x1d\n" +
+	"\n" +
+	"sent_bytes\x18\x02 \x01(\x04R\tsentBytes\"8\n" +
 	"\x15SnapshotPieceResponse\x12\x1f\n" +
 	"\vis_complete\x18\x01 \x01(\bR\n" +
 	"isComplete\"y\n" +
@@ -1491,25 +1681,28 @@ func file_internal_ordering_consensus_consensuspb_consensus_proto_rawDescGZIP() 
 	return file_internal_ordering_consensus_consensuspb_consensus_proto_rawDescData
 }
 
-var file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_internal_ordering_consensus_consensuspb_consensus_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_internal_ordering_consensus_consensuspb_consensus_proto_goTypes = []any{
-	(*Configuration)(nil),         // 0: quire.internal.consensus.Configuration
-	(*Base)(nil),                  // 1: quire.internal.consensus.Base
-	(*LogMetadata)(nil),           // 2: quire.internal.consensus.LogMetadata
-	(*Position)(nil),              // 3: quire.internal.consensus.Position
-	(*TailMarker)(nil),            // 4: quire.internal.consensus.TailMarker
-	(*Entry)(nil),                 // 5: quire.internal.consensus.Entry
-	(*RaftMessage)(nil),           // 6: quire.internal.consensus.RaftMessage
-	(*SessionClaim)(nil),          // 7: quire.internal.consensus.SessionClaim
-	(*Empty)(nil),                 // 8: quire.internal.consensus.Empty
-	(*QueryRequest)(nil),          // 9: quire.internal.consensus.QueryRequest
-	(*QueryResponse)(nil),         // 10: quire.internal.consensus.QueryResponse
-	(*SnapshotPiece)(nil),         // 11: quire.internal.consensus.SnapshotPiece
-	(*SnapshotPieceResponse)(nil), // 12: quire.internal.consensus.SnapshotPieceResponse
-	(*ReadEntriesRequest)(nil),    // 13: quire.internal.consensus.ReadEntriesRequest
-	(*ReadEntriesResponse)(nil),   // 14: quire.internal.consensus.ReadEntriesResponse
-	(*ReadBaseRequest)(nil),       // 15: quire.internal.consensus.ReadBaseRequest
-	(*ReadBaseResponse)(nil),      // 16: quire.internal.consensus.ReadBaseResponse
+	(*Configuration)(nil),            // 0: quire.internal.consensus.Configuration
+	(*Base)(nil),                     // 1: quire.internal.consensus.Base
+	(*LogMetadata)(nil),              // 2: quire.internal.consensus.LogMetadata
+	(*Position)(nil),                 // 3: quire.internal.consensus.Position
+	(*TailMarker)(nil),               // 4: quire.internal.consensus.TailMarker
+	(*Entry)(nil),                    // 5: quire.internal.consensus.Entry
+	(*RaftMessage)(nil),              // 6: quire.internal.consensus.RaftMessage
+	(*SessionClaim)(nil),             // 7: quire.internal.consensus.SessionClaim
+	(*Empty)(nil),                    // 8: quire.internal.consensus.Empty
+	(*QueryRequest)(nil),             // 9: quire.internal.consensus.QueryRequest
+	(*QueryResponse)(nil),            // 10: quire.internal.consensus.QueryResponse
+	(*SnapshotPiece)(nil),            // 11: quire.internal.consensus.SnapshotPiece
+	(*StateSummary)(nil),             // 12: quire.internal.consensus.StateSummary
+	(*DelegateSnapshotRequest)(nil),  // 13: quire.internal.consensus.DelegateSnapshotRequest
+	(*DelegateSnapshotResponse)(nil), // 14: quire.internal.consensus.DelegateSnapshotResponse
+	(*SnapshotPieceResponse)(nil),    // 15: quire.internal.consensus.SnapshotPieceResponse
+	(*ReadEntriesRequest)(nil),       // 16: quire.internal.consensus.ReadEntriesRequest
+	(*ReadEntriesResponse)(nil),      // 17: quire.internal.consensus.ReadEntriesResponse
+	(*ReadBaseRequest)(nil),          // 18: quire.internal.consensus.ReadBaseRequest
+	(*ReadBaseResponse)(nil),         // 19: quire.internal.consensus.ReadBaseResponse
 }
 var file_internal_ordering_consensus_consensuspb_consensus_proto_depIdxs = []int32{
 	0,  // 0: quire.internal.consensus.Base.configuration:type_name -> quire.internal.consensus.Configuration
@@ -1545,7 +1738,7 @@ func file_internal_ordering_consensus_consensuspb_consensus_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_ordering_consensus_consensuspb_consensus_proto_rawDesc), len(file_internal_ordering_consensus_consensuspb_consensus_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   17,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
