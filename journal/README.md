@@ -82,6 +82,8 @@ Figures and names of tests here are history, taken at the commit that added them
 - [Consensus: threads, log and snapshots](consensus.md)
 - [Voter recovery](voter-recovery.md)
 - [Recovery without lost voters](lost-voters.md)
+- [Sessions: a restart on the same kernel beside a dead voter](voter-sessions.md)
+- [Partial snapshots, sent by a follower](partial-voter-snapshots.md)
 - [A voter that stayed behind](voter-catch-up.md)
 - [Disk images from before a membership change](old-configurations.md)
 - [Suspends and machine snapshots](suspend.md)

@@ -13,7 +13,7 @@ The tests are expected failures, without their prefix `TestKnownIssue`.
 | KW2 | A side with a quorum of voters but a minority of the nodes commits for 2 s | A round to a majority of all members before each acknowledgement closes it | Refuted as a proof, and not built: each batch would call 151 of 300 nodes. No commit is lost, and no other side can commit | None |
 | KW10 | A generated id's outcome expires | Chosen ids never expire, and the retention is a setting. At 25,000 commits/s, permanent outcomes take 41 GB a day on each voter | A cost, not a proof. The retry is refused, and never runs twice | None |
 | KH1 | Three voters restart beside an empty disk | Evidence from the storage nodes | Stands: relying on it [lost commits](bugs/bug-L37-empty-disk-and-old-image.md). Five voters return | `ThreeVotersWaitBesideAnEmptyDisk` |
-| KH2 | One of three voters dies, and another restarts within a minute | A copy of the last synced position in shared memory would show that a restarted process has its current disk | Refuted for a restart without a reboot, and rejected: a volume that ran on another host and was reverted matches the stale copy, which loses a commit with one old image | `RestartSoonAfterTheDeathOfAVoterLeavesNoLeader` |
+| KH2 | One of three voters dies, and another restarts within a minute | A copy of the last synced position in shared memory would show that a restarted process has its current disk | Refuted for a restart without a reboot, and rejected: a volume that ran on another host and was reverted matches the stale copy, which loses a commit with one old image. [Sessions](voter-sessions.md) later closed that case | `RebootSoonAfterTheDeathOfAVoterLeavesNoLeader` |
 | KH3 | A dormant voter does not replace a failed one | Letting it count without an operator. [W24](bugs/bug-W24-resumed-dormant-voter.md) is that loss, and would then need no command | Stands | `DormantVoterDoesNotReplaceAStalledOne` |
 | KH4 | A damaged log among three voters | Counting it as lost | [Fixed for five voters](bugs/bug-members-4-damaged-longest-log.md). For three it is KH1 | Three tests in `logdamage_test.go` |
 | KH4 | The voter with the longest log has no free byte | The others could copy its last entries without a leader | No proof, and not built: it needs a second way to append to a log. Freeing space ends the wait | `FullVoterWithTheLongestLogLeavesNoLeader` |

@@ -53,7 +53,7 @@ func TestVotersRestartInTurnBesideADeadMinority(t *testing.T) {
 				runCluster(t, voterCount, voterCount, func(_ *testing.T, c *cluster) {
 					c.commitValues(2, 0)
 					time.Sleep(observationDelay)
-					deadIDs := append(c.listRunningExcept(c.findLeader())[:voterCount/2-1], c.findLeader())
+					deadIDs := append([]uint64{c.findLeader()}, c.listRunningExcept(c.findLeader())[:voterCount/2-1]...)
 					c.setIsolated(isSilent, deadIDs...)
 					c.cutPower(deadIDs...)
 					for _, id := range c.listRunning() {

@@ -46,11 +46,11 @@ func TestFollowerSendsALargeSnapshot(t *testing.T) {
 				reportStart := sync.OnceFunc(func() { close(hasStarted) })
 				c.Network.SetDelay(5*time.Millisecond, 0)
 				c.Network.SetTap(func(from, to string, _ uint64, data []byte) {
-					if to != environmenttest.GetAddress(returningID) {
-						return
-					} else if from == environmenttest.GetAddress(leaderID) {
+					switch {
+					case to != environmenttest.GetAddress(returningID):
+					case from == environmenttest.GetAddress(leaderID):
 						leaderBytes.Add(int64(len(data)))
-					} else if followerBytes.Add(int64(len(data))) > minDataBytes {
+					case followerBytes.Add(int64(len(data))) > minDataBytes:
 						reportStart()
 					}
 				})

@@ -53,7 +53,7 @@ func (r *suffixReader) Read(buffer []byte) (int, error) {
 }
 
 func (r *suffixReader) encodeFrame() {
-	frame := append(r.frame[:0], make([]byte, frameLengthBytes)...)
+	frame := binary.LittleEndian.AppendUint32(r.frame[:0], 0)
 	for previousSnapshot := uint64(0); len(frame) < targetBlockBytes && r.cursor.err == nil && r.cursor.advance(); {
 		if it := r.cursor.item; it.value.Version >= r.firstVersion {
 			frame, previousSnapshot = appendItem(frame, it, previousSnapshot, r.firstVersion), it.key.snapshot
