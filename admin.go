@@ -37,6 +37,8 @@ type ConfigureOptions struct {
 	InitOptions
 	// UseDefaultFaultTolerance makes the fault tolerance follow the node count again.
 	UseDefaultFaultTolerance bool
+	// CodingDelay, if not nil, is the age from which large bodies are erasure-coded. 0 turns that off, and restores their replicas.
+	CodingDelay *time.Duration
 }
 
 // ConfigureResult describes the configuration after a change.
@@ -44,6 +46,8 @@ type ConfigureResult struct {
 	// TargetFaultTolerance becomes ClusterStatus.FaultTolerance once the copies for it are made.
 	TargetFaultTolerance int             `json:"target_fault_tolerance"`
 	Settings             ClusterSettings `json:"settings"`
+	// CodingDelayMs is 0 if erasure coding is off.
+	CodingDelayMs uint64 `json:"coding_delay_ms"`
 }
 
 // invokeChange resends an idempotent request until its outcome is known. If it gives up after an
@@ -99,12 +103,25 @@ func (c *Client) ConfigureCluster(ctx context.Context, options ConfigureOptions)
 	if err != nil {
 		return ConfigureResult{}, err
 	}
+	var codingDelayMs *uint64
+	if delay := options.CodingDelay; delay != nil {
+		if *delay != 0 && *delay < time.Second {
+			return ConfigureResult{}, errcode.New(errcode.InvalidArgument, "the coding delay is %v; expected at least 1s", *delay)
+		}
+		codingDelayMs = new(uint64(delay.Milliseconds()))
+	}
 	response, err := invokeCommand(ctx, c, api.ConfigureCluster.Call, false, func(mapEpoch uint64) *quirev1.ConfigureClusterRequest {
 		return &quirev1.ConfigureClusterRequest{
 			FaultTolerance: changes.FaultTolerance, Settings: changes.Settings, UseDefaultFaultTolerance: options.UseDefaultFaultTolerance, MapEpoch: mapEpoch,
+			CodingDelayMs: codingDelayMs,
 		}
 	})
-	return ConfigureResult{TargetFaultTolerance: int(response.GetTargetFaultTolerance()), Settings: convertSettings(response.GetSettings())}, err
+	if err == nil && codingDelayMs != nil && response.CodingDelayMs != *codingDelayMs {
+		err = errcode.New(errcode.InvalidArgument, "the cluster has ignored the coding delay, as release 0.6.0 does; finish its upgrade first")
+	}
+	return ConfigureResult{
+		TargetFaultTolerance: int(response.GetTargetFaultTolerance()), Settings: convertSettings(response.GetSettings()), CodingDelayMs: response.GetCodingDelayMs(),
+	}, err
 }
 
 // DrainNode starts moving every role and all data off a node. The node's state in the cluster status

@@ -38,6 +38,7 @@ type ClusterStatus struct {
 	BlobGroupCount      uint64          `json:"blob_group_count"`
 	IndexPartitionCount uint64          `json:"index_partition_count"`
 	Repair              RepairStatus    `json:"repair"`
+	Coding              CodingStatus    `json:"coding"`
 	Settings            ClusterSettings `json:"settings"`
 	// MapEpoch rises with each change of membership, placement or settings.
 	MapEpoch uint64 `json:"map_epoch"`
@@ -46,6 +47,19 @@ type ClusterStatus struct {
 	LogTimeMs uint64 `json:"log_time_ms"`
 	// VersionGaps has one element for the creation, and for each restore and forced recovery, oldest first.
 	VersionGaps []VersionGap `json:"version_gaps,omitempty"`
+}
+
+// CodingStatus describes the space that bodies take. Inline bodies, of up to 32 KiB, are not counted, and deletes show within minutes.
+type CodingStatus struct {
+	// DelayMs is the age from which large bodies are erasure-coded, or 0 if that is off.
+	DelayMs uint64 `json:"delay_ms"`
+	// CodedBytes of the BodyBytes are erasure-coded. StoredBytes is the size of all their replicas and fragments on the running nodes.
+	BodyBytes   uint64 `json:"body_bytes"`
+	CodedBytes  uint64 `json:"coded_bytes"`
+	StoredBytes uint64 `json:"stored_bytes"`
+	// CodedGroupCount blob groups have fragment holders, and DecodingGroupCount of those are restoring their replicas.
+	CodedGroupCount    uint64 `json:"coded_group_count"`
+	DecodingGroupCount uint64 `json:"decoding_group_count"`
 }
 
 // RepairStatus says how much data lacks copies.
@@ -134,6 +148,10 @@ func (c *Client) GetClusterStatus(ctx context.Context) (*ClusterStatus, error) {
 		MapEpoch:             response.MapEpoch,
 		LogTimeMs:            response.LogTimeMs,
 		VersionGaps:          convertVersionGaps(response.VersionGaps),
+		Coding: CodingStatus{
+			DelayMs: response.Coding.GetDelayMs(), BodyBytes: response.Coding.GetBodyBytes(), CodedBytes: response.Coding.GetCodedBytes(), StoredBytes: response.Coding.GetStoredBytes(),
+			CodedGroupCount: response.Coding.GetCodedGroupCount(), DecodingGroupCount: response.Coding.GetDecodingGroupCount(),
+		},
 		Repair: RepairStatus{
 			DegradedShardCount:        response.Repair.GetDegradedShardCount(),
 			DegradedBlobGroupCount:    response.Repair.GetDegradedBlobGroupCount(),

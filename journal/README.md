@@ -119,6 +119,7 @@ Figures and names of tests here are history, taken at the commit that added them
 - [One budget for background work](background-budget.md)
 - [A blob holder starts without its older packs](lazy-start.md)
 - [Collection in a large cluster](collection-at-scale.md)
+- [Erasure coding](erasure-coding.md)
 - [More blob groups for large nodes](blob-group-count.md)
 - [Repair from nodes that may have lost data](repair-sources.md)
 - [Ordering garbage collection against commits](leases.md)

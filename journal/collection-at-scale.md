@@ -47,3 +47,14 @@ and the sweeper merges them while it sends pages to the holders. A merge that fa
 | 100 million | 0.97 µs | 19 MB | 11 bytes | 3.2 GB or more |
 
 The heap still has 48 bytes for each block. A billion chunks on 300 nodes are 10 million ids on each.
+
+One real node with 2 processors ran the cycle that follows its start, over notes without chunks. One run each:
+
+| Objects | Scanned | Cycle | For each object |
+|---|---|---|---|
+| 300,000 | 32 MB | 0.56 s | 1.9 µs |
+| 1 million | 108 MB | 1.64 s | 1.6 µs |
+| 3 million | 325 MB | 5.26 s | 1.8 µs |
+
+The two halves were measured apart, since a chunk has over 32 KiB and millions did not fit the disk. No whole cycle has run with spilled marks on real processes.
+The leader logs `collected chunks` with the duration of each cycle that scans over 16 MiB on a node.

@@ -64,13 +64,13 @@ func (c *Controller) configureCluster(ctx context.Context, request *quirev1.Conf
 	}
 	_, targetTolerance := placement.DescribeTolerance(clusterMap)
 	return &quirev1.ConfigureClusterResponse{
-		TargetFaultTolerance: targetTolerance, Settings: placement.DescribeSettings(clusterMap), MapEpoch: clusterMap.Epoch,
+		TargetFaultTolerance: targetTolerance, Settings: placement.DescribeSettings(clusterMap), MapEpoch: clusterMap.Epoch, CodingDelayMs: clusterMap.CodingDelayMs,
 	}, nil
 }
 
 // hasChanges is false for a request that only reads the configuration.
 func hasChanges(request *quirev1.ConfigureClusterRequest) bool {
-	return request.FaultTolerance != nil || request.UseDefaultFaultTolerance || request.Settings.SizeVT() > 0
+	return request.FaultTolerance != nil || request.UseDefaultFaultTolerance || request.Settings.SizeVT() > 0 || request.CodingDelayMs != nil
 }
 
 func (c *Controller) drainNode(ctx context.Context, request *quirev1.DrainNodeRequest) (*quirev1.DrainNodeResponse, error) {

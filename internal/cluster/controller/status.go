@@ -63,6 +63,7 @@ func (c *Controller) computeStatus(ctx context.Context) (*quirev1.GetClusterStat
 		BlobGroupCount:       uint64(len(clusterMap.BlobGroups)),
 		IndexPartitionCount:  uint64(len(clusterMap.IndexPartitions)),
 		Settings:             placement.DescribeSettings(clusterMap),
+		Coding:               assessment.Coding,
 		MapEpoch:             clusterMap.Epoch,
 		LogTimeMs:            input.Watermarks.LogTimeMs,
 		VersionGaps:          DescribeVersionGaps(clusterMap),

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/palisade-docs/quire/internal/cluster/topology"
+	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
 // maxListedNodes bounds the nodes that get a sentence of their own in an Assessment.
@@ -23,6 +24,7 @@ type Assessment struct {
 	StripeCount       int
 	// RemainingChunkBytes estimates what the moves of blob groups have yet to copy.
 	RemainingChunkBytes uint64
+	Coding              *quirev1.CodingStatus
 	// Assignments has an entry for each member.
 	Assignments map[topology.NodeID]*Assignment
 }
@@ -62,6 +64,7 @@ func AssessRedundancy(input Input) Assessment {
 	}
 	a.Shards, a.Groups = p.assessSets(&a, p.shards, "shards"), p.assessSets(&a, p.groups, "blob groups")
 	a.RemainingChunkBytes = p.estimateRemainingBytes()
+	p.assessCoding(&a)
 	p.assessTolerance(&a)
 	p.assessIndexes(&a)
 	return a
@@ -124,6 +127,9 @@ func (p *planner) countAssignments() map[topology.NodeID]*Assignment {
 		for _, m := range slices.Concat(set.members, set.joining, subtractItems(set.pendingHandoffs, set.members...)) {
 			counts[m.index].ShardCount += convertBool(set.shard != nil)
 			counts[m.index].GroupCount += convertBool(set.group != nil)
+		}
+		for _, id := range slices.Concat(set.group.GetCoding().GetHolders(), set.group.GetCoding().GetSuccessors()) {
+			counts[p.getMember(id).index].GroupCount += convertBool(!slices.Contains(set.group.Members, id))
 		}
 	}
 	for _, partition := range p.Map.IndexPartitions {

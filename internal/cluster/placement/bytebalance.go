@@ -55,7 +55,7 @@ func (set *replicaSet) isLarge() bool { return set.chunkBytes >= minLargeGroupBy
 func (p *planner) getGroupCountForBytes() int {
 	var totalBytes uint64
 	for _, set := range p.groups {
-		totalBytes += set.chunkBytes
+		totalBytes += set.chunkBytes + set.codedBytes
 	}
 	limitCount := func(groupBytes uint64, groupsPerNode int) int {
 		return int(min(totalBytes/groupBytes+1, uint64(groupsPerNode*len(p.chunkPool.candidates)/p.chunkPool.copyCount)))

@@ -21,6 +21,8 @@
 //   - A mass failure delays only the repairs that leave two running copies, and by a bounded time.
 //   - A blob group leaves the map only if it is sealed, has no pending handoff, and all members report it
 //     empty at its epoch.
+//   - A fragment holder is replaced only by a successor that has reported all fragments. A coding ends only when all members
+//     report their replicas at the group's epoch.
 //   - A node that is down for less than the repair delay loses no data and no vote.
 //   - The planner changes nothing unless a majority of all members is up and none is undecided, and never removes a member.
 package placement

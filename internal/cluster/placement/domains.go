@@ -198,6 +198,9 @@ func (p *planner) updateHostTolerance() {
 		for _, set := range slices.Concat(p.shards, p.groups) {
 			tolerance = min(tolerance, set.countHolderHosts((*member).isMember)-1)
 		}
+		for _, set := range p.listCodedSets() {
+			tolerance = min(tolerance, set.countToleratedHosts((*member).isMember))
+		}
 		tolerance = max(tolerance, current)
 	}
 	p.next.HostTolerance = uint32(tolerance)

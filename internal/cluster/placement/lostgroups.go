@@ -29,7 +29,10 @@ func (p *planner) acceptLostItems(id topology.NodeID) (isChanged bool) {
 	}
 	onlyCopyGroupIDs := listOnlyCopyGroups(p.Input, id)
 	for _, group := range p.next.BlobGroups {
-		if slices.Contains(onlyCopyGroupIDs, group.Id) {
+		// A holder that is down may return with its fragments.
+		coded := p.newCodedSet(group)
+		hasLostFragments := group.Coding != nil && coded.dependsOn(p.getMember(id), func(m *member) bool { return m.isMember() && (!m.IsUp || coded.isCompleteOn(m)) })
+		if slices.Contains(onlyCopyGroupIDs, group.Id) || hasLostFragments {
 			markLoss(group)
 		}
 		set := p.newGroupSet(group)

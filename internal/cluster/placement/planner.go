@@ -147,6 +147,7 @@ func PlanNextMap(input Input) *topologypb.ClusterMap {
 		p.addGroupsForBytes()
 	}
 	p.retireGroups()
+	p.planCoding()
 	p.planIndexPartitions()
 	if p.isTargetProvided() {
 		p.next.FaultTolerance = p.targetTolerance
@@ -228,5 +229,6 @@ func (p *planner) isTargetProvided() bool {
 		return true
 	}
 	return countIf(p.getMembers(p.RaftVoters), (*member).isUp) > 2*int(p.targetTolerance) &&
-		isEvery(p.shards, p.isAtTarget) && isEvery(p.groups, p.isAtTarget)
+		isEvery(p.shards, p.isAtTarget) && isEvery(p.groups, p.isAtTarget) &&
+		isEvery(p.listCodedSets(), func(set *codedSet) bool { return set.countToleratedHosts(set.isCompleteOn) >= int(p.targetTolerance) })
 }

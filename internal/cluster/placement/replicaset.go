@@ -22,8 +22,8 @@ type replicaSet struct {
 	// pendingHandoffs are former members of a group that may have items which the members lack.
 	pendingHandoffs []*member
 	weight          float64
-	// chunkBytes is the size of a group, and shardBytes that of a shard. Only collectSets sets them.
-	chunkBytes, shardBytes uint64
+	// chunkBytes is the size of a group's replicas, codedBytes that of its coded chunks, and shardBytes that of a shard. Only collectSets sets them.
+	chunkBytes, codedBytes, shardBytes uint64
 	// A member in avoidedZone has the cost avoidedZoneCost.
 	avoidedZone, avoidedZoneCost int
 	// isReserved excludes the set from balancing in this pass.
@@ -79,6 +79,7 @@ func (p *planner) collectSets(sizes shardSizes) {
 	for _, group := range p.next.BlobGroups {
 		set := p.newGroupSet(group)
 		set.chunkBytes = groupSizes[group.Id]
+		set.codedBytes = set.measureCodedBytes()
 		// An unknown size would pass for a small one.
 		set.isReserved = set.chunkBytes == 0 && slices.ContainsFunc(set.members, (*member).isVerifyingChunks)
 		p.groups = append(p.groups, set)

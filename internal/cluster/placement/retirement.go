@@ -22,7 +22,7 @@ func (p *planner) retireGroups() {
 		}
 	}
 	p.groups = slices.DeleteFunc(p.groups, func(set *replicaSet) bool {
-		if !set.group.IsSealed || set.isMoving() || len(set.pendingHandoffs) > 0 || !isEvery(set.members, set.isEmptyOn) {
+		if !set.group.IsSealed || set.isMoving() || len(set.pendingHandoffs) > 0 || !isEvery(set.members, set.isEmptyOn) || !p.areFragmentsReleased(set.group) {
 			return false
 		}
 		p.accountSet(set, -1)
@@ -86,7 +86,5 @@ func (set *replicaSet) isEmptyOn(m *member) bool {
 
 // isListedIn reports whether a node's report names the group at its current epoch.
 func (set *replicaSet) isListedIn(reported []*topologypb.GroupEpoch) bool {
-	return slices.ContainsFunc(reported, func(entry *topologypb.GroupEpoch) bool {
-		return entry.GroupId == set.id && entry.Epoch == set.group.Epoch
-	})
+	return hasGroupEpoch(reported, set.id, set.group.Epoch)
 }

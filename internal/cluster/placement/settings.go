@@ -89,9 +89,32 @@ func ConfigureCluster(current *topologypb.ClusterMap, request *quirev1.Configure
 			return nil, err
 		}
 	}
+	if err := configureCoding(next, request.CodingDelayMs); err != nil {
+		return nil, err
+	}
 	if proto.Equal(current, next) {
 		return current, nil
 	}
 	next.Epoch++
 	return next, nil
+}
+
+// configureCoding sets the coding delay of next, unless delayMs is nil.
+//
+// Erasure coding is off by default. It halves the disk space of large bodies, from 3 bytes for each byte to 1.5. It deletes replicas, and
+// no independent tester has tried to make it lose data yet. Turn it on to test it, or where a backup can replace the bodies. It becomes the
+// default from 12 storage hosts once testers have failed to lose a byte. See journal/erasure-coding.md.
+func configureCoding(next *topologypb.ClusterMap, delayMs *uint64) error {
+	if delayMs == nil {
+		return nil
+	} else if next.CodingDelayMs = *delayMs; *delayMs == 0 {
+		return nil
+	}
+	if *delayMs < minWindowMs || *delayMs > maxSettingValue {
+		return errcode.New(errcode.InvalidArgument, "the coding delay is %d ms; expected %d to %d", *delayMs, minWindowMs, uint64(maxSettingValue))
+	}
+	if obstacle := newPlanner(Input{Map: next}, next).describeCodingObstacle(); obstacle != "" {
+		return errcode.New(errcode.InvalidArgument, "cannot turn erasure coding on, because %s", obstacle)
+	}
+	return nil
 }

@@ -45,6 +45,9 @@ func (p *planner) countToleratedFailures() int {
 	for _, set := range slices.Concat(p.shards, p.groups) {
 		applyLimit(set.getMargin(set.members), (set.countHolderHosts(set.isCompleteOn)-1)*convertBool(len(set.pendingHandoffs) == 0))
 	}
+	for _, set := range p.listCodedSets() {
+		applyLimit(set.countToleratedHosts((*member).isUp), set.countToleratedHosts(set.isCompleteOn))
+	}
 	return tolerance
 }
 

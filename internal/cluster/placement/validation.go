@@ -154,6 +154,10 @@ func validateRetirement(input Input, id topology.NodeID) error {
 		return errcode.New(errcode.InvalidArgument, "data would be lost, because the other nodes that are up may lack data of %d shards and %d blob groups; "+
 			"start the nodes that are down and drain this one, or pass --accept-data-loss if its disk is gone", shardCount, groupCount)
 	}
+	if groupCount := countIf(p.listCodedSets(), func(set *codedSet) bool { return set.dependsOn(retired, set.isCompleteOn) }); groupCount > 0 {
+		return errcode.New(errcode.InvalidArgument, "data would be lost, because the other nodes that are up may have too few fragments of %d blob groups; "+
+			"start the nodes that are down and drain this one, or pass --accept-data-loss if its disk is gone", groupCount)
+	}
 	if shardCount := countIf(p.shards, func(set *replicaSet) bool { return set.hasOnlyCompleteCopy(retired) }); shardCount > 0 {
 		return errcode.New(errcode.InvalidArgument, "data would be lost, because the other replicas of %d shards lack keys that node %d may have; "+
 			"start it and repair them as the status says, or pass --accept-data-loss if its disk is gone", shardCount, id)
@@ -177,7 +181,8 @@ func validateReplacement(input Input, replaced *topologypb.Node) error {
 	isNeeded := func(set *replicaSet) bool {
 		return set.dependsOn(m, subtractItems(set.members, m)) || set.shard != nil && (set.hasOnlyJournal(m) || set.hasOnlyCompleteCopy(m))
 	}
-	if !m.hasUncountedData() && !slices.ContainsFunc(slices.Concat(p.shards, p.groups), isNeeded) {
+	hasNeededFragments := slices.ContainsFunc(p.listCodedSets(), func(set *codedSet) bool { return set.dependsOn(m, (*member).isUp) })
+	if !m.hasUncountedData() && !hasNeededFragments && !slices.ContainsFunc(slices.Concat(p.shards, p.groups), isNeeded) {
 		return nil
 	}
 	return errcode.New(errcode.InvalidArgument, "the data directory is empty, but node %d at %s may have data that no running node has; start it on its own disk, "+

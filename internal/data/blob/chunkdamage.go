@@ -13,7 +13,9 @@ func (s *chunkStore) markDamaged(entry chunkEntry, damage error) error {
 	if entry.isDamaged {
 		return nil
 	}
-	isChanged, err := s.setDamaged(entry, true)
+	damaged := entry
+	damaged.isDamaged = true
+	isChanged, err := s.replaceEntry(entry, damaged)
 	if isChanged {
 		s.addDamageCandidate(entry)
 		s.onDamage(entry.groupID, entry.id, damage)
@@ -21,10 +23,9 @@ func (s *chunkStore) markDamaged(entry chunkEntry, damage error) error {
 	return err
 }
 
-func (s *chunkStore) setDamaged(entry chunkEntry, isDamaged bool) (isChanged bool, err error) {
+func (s *chunkStore) replaceEntry(entry, replacement chunkEntry) (isChanged bool, err error) {
 	expected := []chunkEntry{entry}
-	entry.isDamaged = isDamaged
-	changedCount, err := s.index.replaceEntries(expected, func(int) (chunkEntry, bool) { return entry, true })
+	changedCount, err := s.index.replaceEntries(expected, func(int) (chunkEntry, bool) { return replacement, true })
 	s.invalidateDigests(expected)
 	return err == nil && changedCount > 0, err
 }
@@ -72,7 +73,7 @@ func (s *chunkStore) resolveUnindexedSegments(ctx context.Context, isReplaced bo
 		if err != nil {
 			return err
 		}
-		entry := chunkEntry{groupID: groupID, id: getItemID(item), position: position}
+		entry := newChunkEntry(groupID, item, position)
 		defer s.invalidateDigests([]chunkEntry{entry})
 		return s.index.addEntryIfAbsent(entry)
 	})

@@ -19,6 +19,8 @@ import (
 	"github.com/palisade-docs/quire/internal/base/codec"
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/cluster/environment"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
+	"github.com/palisade-docs/quire/internal/data/blob/blobpb"
 	"github.com/palisade-docs/quire/internal/storage/durable"
 	"github.com/palisade-docs/quire/internal/storage/wal"
 )
@@ -43,12 +45,22 @@ type chunkEntry struct {
 	sweptAt uint64
 	// isDamaged says that the last read of position failed. It is stored as a trailing byte.
 	isDamaged bool
+	// stub is zero unless the record is a stub. It is stored after that byte.
+	stub stubSummary
+	// isStale says that the coding of the stub has ended, so that it stands for nothing. It is derived from the map.
+	isStale bool
 }
+
+func newChunkEntry(groupID uint64, item *blobpb.Item, position wal.Position) chunkEntry {
+	return chunkEntry{groupID: groupID, id: getItemID(item), position: position, stub: summarizeStub(item)}
+}
+
+func (e chunkEntry) isStub() bool { return e.stub.generation != 0 }
 
 func (e chunkEntry) isTombstone() bool { return e.position.Segment == 0 }
 
 // isPresent reports whether the chunk is part of the inventory.
-func (e chunkEntry) isPresent() bool { return !e.isTombstone() && !e.isDamaged }
+func (e chunkEntry) isPresent() bool { return !e.isTombstone() && !e.isDamaged && !e.isStale }
 
 func (e chunkEntry) appendValue(buffer []byte) []byte {
 	buffer = binary.AppendUvarint(buffer, e.position.Segment)
@@ -58,12 +70,24 @@ func (e chunkEntry) appendValue(buffer []byte) []byte {
 	buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(e.position.Offset)), uint64(e.position.Length))
 	if e.isDamaged {
 		buffer = append(buffer, 1)
+	} else if e.isStub() {
+		buffer = append(buffer, 0)
+	}
+	if e.isStub() {
+		buffer = binary.AppendUvarint(binary.AppendUvarint(buffer, uint64(e.stub.generation)), uint64(e.stub.chunkBytes))
 	}
 	return buffer
 }
 
 func appendChunkKey(buffer []byte, groupID uint64, id itemID) []byte {
 	return appendItemIDs(binary.BigEndian.AppendUint64(append(buffer, chunkKeyPrefix), groupID), id)
+}
+
+// decodeEntry is decodeChunkEntry, and sets isStale.
+func (x *chunkIndex) decodeEntry(key, value []byte) (chunkEntry, error) {
+	entry, err := decodeChunkEntry(key, value)
+	entry.isStale = entry.isStub() && entry.stub.generation <= x.getDecodedCount(entry.groupID)
+	return entry, err
 }
 
 func decodeChunkEntry(key, value []byte) (chunkEntry, error) {
@@ -77,6 +101,11 @@ func decodeChunkEntry(key, value []byte) (chunkEntry, error) {
 	} else {
 		entry.position.Offset, entry.position.Length = uint32(reader.ReadUvarint()), uint32(reader.ReadUvarint())
 		entry.isDamaged = len(reader.GetRemaining()) > 0 && reader.ReadUint8() != 0
+		if len(reader.GetRemaining()) > 0 {
+			if entry.stub = (stubSummary{uint32(reader.ReadUvarint()), uint32(reader.ReadUvarint())}); !entry.isStub() {
+				return chunkEntry{}, fmt.Errorf("a stub in the chunk index has generation 0: %w", codec.ErrMalformed)
+			}
+		}
 	}
 	return entry, reader.Finish()
 }
@@ -85,6 +114,7 @@ func decodeChunkEntry(key, value []byte) (chunkEntry, error) {
 // earlier state, whose checkpoint names the packs to replay.
 type chunkIndex struct {
 	database *pebble.DB
+	view     *topology.View
 	// writeLock is a semaphore that makes replaceEntries atomic.
 	writeLock chan struct{}
 	// failure is errIndexDamaged or a fatal error, whichever came first. failed is closed once it is set.
@@ -95,7 +125,7 @@ type chunkIndex struct {
 
 // openChunkIndex calls onDamage, once, when it finds corruption or an I/O error. Every later operation fails.
 func openChunkIndex(env environment.Environment, directory string, onDamage func(error)) (*chunkIndex, error) {
-	index := &chunkIndex{writeLock: make(chan struct{}, 1), failed: make(chan struct{}), onDamage: onDamage}
+	index := &chunkIndex{view: env.View, writeLock: make(chan struct{}, 1), failed: make(chan struct{}), onDamage: onDamage}
 	options := durable.NewPebbleOptions(env.FS, env.Logger, func(err error) {
 		if err = fmt.Errorf("chunk index %s: %w", directory, err); index.setFailure(err) {
 			env.OnFatal(err)
@@ -113,6 +143,10 @@ func openChunkIndex(env environment.Environment, directory string, onDamage func
 		index.database, err = pebble.Open(directory, options)
 	}
 	return index, err
+}
+
+func (x *chunkIndex) getDecodedCount(groupID uint64) uint32 {
+	return x.view.GetState().Map.FindBlobGroup(groupID).GetDecodedCount()
 }
 
 // removeEmptyLogs removes the write-ahead logs that Pebble creates even though they are disabled. Open
@@ -184,7 +218,7 @@ func (x *chunkIndex) findEntry(groupID uint64, id itemID) (chunkEntry, error) {
 		return chunkEntry{}, x.checkError(err)
 	}
 	defer closer.Close()
-	entry, err := decodeChunkEntry(key, value)
+	entry, err := x.decodeEntry(key, value)
 	return entry, x.checkError(err)
 }
 
@@ -206,7 +240,7 @@ func (x *chunkIndex) findEntries(groupIDs []uint64, ids []itemID, beginStep func
 	for _, index := range order {
 		beginStep()
 		if key = appendChunkKey(key[:0], groupIDs[index], ids[index]); iterator.SeekPrefixGE(key) {
-			entries[index], err = decodeChunkEntry(key, iterator.Value())
+			entries[index], err = x.decodeEntry(key, iterator.Value())
 		}
 		// The next seek would clear the iterator's error.
 		if err = cmp.Or(iterator.Error(), err); err != nil {
@@ -249,7 +283,7 @@ func (x *chunkIndex) scanKeys(start, end []byte, visit func(chunkEntry) bool) er
 	}
 	for iterator.First(); iterator.Valid(); iterator.Next() {
 		var entry chunkEntry
-		if entry, err = decodeChunkEntry(iterator.Key(), iterator.Value()); err != nil || !visit(entry) {
+		if entry, err = x.decodeEntry(iterator.Key(), iterator.Value()); err != nil || !visit(entry) {
 			break
 		}
 	}
@@ -281,18 +315,19 @@ func (x *chunkIndex) setEntries(entries []chunkEntry) error {
 	})
 }
 
-// addEntryIfAbsent also replaces a damaged row with an undamaged entry.
+// addEntryIfAbsent also replaces, with an undamaged entry, a damaged row, and a stub unless entry is a stub of an earlier generation.
 func (x *chunkIndex) addEntryIfAbsent(entry chunkEntry) error {
 	return x.commitBatch(func(batch *pebble.Batch) error {
 		current, err := x.findEntry(entry.groupID, entry.id)
-		if err == nil && (current == chunkEntry{} || current.isDamaged && !entry.isDamaged) {
+		replacesStub := current.isStub() && (!entry.isStub() || entry.stub.generation >= current.stub.generation)
+		if err == nil && (current == chunkEntry{} || (current.isDamaged || replacesStub) && !entry.isDamaged) {
 			setEntry(batch, entry)
 		}
 		return err
 	})
 }
 
-// replaceEntries changes each row that still equals its expected entry apart from isDamaged, and returns their number.
+// replaceEntries changes each row that still equals its expected entry apart from isDamaged and isStale, and returns their number.
 // replace returns the new entry, or false to delete the row.
 func (x *chunkIndex) replaceEntries(expected []chunkEntry, replace func(index int) (chunkEntry, bool)) (replacedCount int, err error) {
 	err = x.commitBatch(func(batch *pebble.Batch) error {
@@ -301,7 +336,7 @@ func (x *chunkIndex) replaceEntries(expected []chunkEntry, replace func(index in
 			if err != nil {
 				return err
 			}
-			if entry.isDamaged = current.isDamaged; current != entry {
+			if entry.isDamaged, entry.isStale = current.isDamaged, current.isStale; current != entry {
 				continue
 			}
 			replacement, isKept := replace(index)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io/fs"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -18,9 +19,10 @@ import (
 )
 
 const (
-	chunkDirectory = "chunks"
-	packDirectory  = "packs"
-	packBytes      = 64 << 20
+	chunkDirectory    = "chunks"
+	fragmentDirectory = "fragments"
+	packDirectory     = "packs"
+	packBytes         = 64 << 20
 	// packsPerIndexFlush bounds the replay after a crash when chunks are too large to fill a memtable.
 	packsPerIndexFlush = 8
 	// indexBatchEntries bounds the rows that one index write changes.
@@ -39,14 +41,22 @@ func IsPackFile(fileSystem vfs.FS, path string) bool {
 }
 
 // NewSealedPackFilter returns IsPackFile for the directory of an open Holder whose writes are paused. It excludes the two
-// newest packs, since the Holder appends to one and may still have to seal the other.
+// newest packs of each store, since the Holder appends to one and may still have to seal the other.
 func NewSealedPackFilter(fileSystem vfs.FS, directory string) (func(path string) bool, error) {
-	names, err := fileSystem.List(fileSystem.PathJoin(directory, chunkDirectory, packDirectory))
-	names = slices.DeleteFunc(slices.Sorted(slices.Values(names)), func(name string) bool { return !wal.IsSegmentFile(name) })
-	openNames := names[max(0, len(names)-2):]
+	var openPaths []string
+	for _, store := range []string{chunkDirectory, fragmentDirectory} {
+		names, err := fileSystem.List(fileSystem.PathJoin(directory, store, packDirectory))
+		if err != nil && (store == chunkDirectory || !errors.Is(err, fs.ErrNotExist)) {
+			return nil, err
+		}
+		names = slices.DeleteFunc(slices.Sorted(slices.Values(names)), func(name string) bool { return !wal.IsSegmentFile(name) })
+		for _, name := range names[max(0, len(names)-2):] {
+			openPaths = append(openPaths, fileSystem.PathJoin(store, packDirectory, name))
+		}
+	}
 	return func(path string) bool {
-		return IsPackFile(fileSystem, path) && !slices.Contains(openNames, fileSystem.PathBase(path))
-	}, err
+		return IsPackFile(fileSystem, path) && !slices.ContainsFunc(openPaths, func(suffix string) bool { return strings.HasSuffix(path, suffix) })
+	}, nil
 }
 
 // chunkListener receives the damage that a chunkStore finds. None of its functions may block.
@@ -86,7 +96,8 @@ func recoverChunkStore(env environment.Environment, directory, indexDirectory st
 	}
 	s := &chunkStore{
 		env: env, directory: directory, index: index, onDamage: listener.onItemDamage, tasks: lifetime.NewGroup(), verificationEnded: make(chan struct{}),
-		compactionLock: make(chan struct{}, 1), groupBytes: map[uint64]uint64{}, buckets: map[uint64]map[uint64]*chunkBucket{}, damageCandidates: map[uint64]map[itemID]uint64{},
+		compactionLock: make(chan struct{}, 1), groupBytes: map[uint64]uint64{}, codedGroupBytes: map[uint64]uint64{},
+		buckets: map[uint64]map[uint64]*chunkBucket{}, damageCandidates: map[uint64]map[itemID]uint64{},
 	}
 	s.mayHaveGarbage.Store(true)
 	if err = s.replayPacks(listener.onSegmentDamage); err == nil {
@@ -141,7 +152,12 @@ func (s *chunkStore) replayPacks(onDamage func(uint64, error)) error {
 			return err
 		}
 		s.unindexed.matchSkippedRecords(groupID, item, position)
-		if entries = append(entries, chunkEntry{groupID: groupID, id: getItemID(item), position: position}); len(entries) == indexBatchEntries {
+		if item.IsStub {
+			// A compaction may have copied the stub after its chunk was decoded, so a replica wins in either order.
+			err, entries = s.index.setEntries(entries), entries[:0]
+			return errors.Join(err, s.index.addEntryIfAbsent(newChunkEntry(groupID, item, position)))
+		}
+		if entries = append(entries, newChunkEntry(groupID, item, position)); len(entries) == indexBatchEntries {
 			err, entries = s.index.setEntries(entries), entries[:0]
 		}
 		return err

@@ -2,6 +2,7 @@ package blob
 
 import (
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -19,7 +20,12 @@ type chunkBucket struct {
 	// byteCount is exact when the digest is computed, and rises with each stored chunk.
 	byteCount uint64
 	digest
-	changeCount, computedAt uint64
+	// stubs covers those of the items that are stubs, which stand for codedBytes. codableBytes are in replicas that could be coded.
+	stubs                    digest
+	codedBytes, codableBytes uint64
+	changeCount, computedAt  uint64
+	// decodedCount is that of the group at the computation. A later one makes the stubs stale.
+	decodedCount uint32
 }
 
 // chunkStore is the inventory of chunks: a log of packs, and an index in Pebble. A chunk enters the
@@ -52,8 +58,8 @@ type chunkStore struct {
 	mutex sync.Mutex
 	// buckets is keyed by group id, then by bucket.
 	buckets map[uint64]map[uint64]*chunkBucket
-	// groupBytes has the sum of byteCount over the buckets of each group.
-	groupBytes map[uint64]uint64
+	// groupBytes has the sum of byteCount over the buckets of each group, and codedGroupBytes that of codedBytes.
+	groupBytes, codedGroupBytes map[uint64]uint64
 	// damageCandidates is keyed by group id, and includes every row with isDamaged. Each value is
 	// damageCount at the time of that damage.
 	damageCandidates map[uint64]map[itemID]uint64
@@ -117,6 +123,12 @@ func (s *chunkStore) countStoredBytes(entries []chunkEntry) {
 	}
 }
 
+func (s *chunkStore) getCodedGroupBytes() map[uint64]uint64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return maps.Clone(s.codedGroupBytes)
+}
+
 func (s *chunkStore) getGroupBytes() map[uint64]uint64 {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -135,7 +147,7 @@ func (s *chunkStore) writeChunks(getGroupID func(index int) uint64, items []*blo
 	}
 	entries := make([]chunkEntry, len(items))
 	for index, item := range items {
-		entries[index] = chunkEntry{groupID: getGroupID(index), id: getItemID(item), position: positions[index]}
+		entries[index] = newChunkEntry(getGroupID(index), item, positions[index])
 	}
 	if err := updateIndex(entries); err != nil {
 		return err
@@ -166,10 +178,11 @@ func (s *chunkStore) readItem(groupID uint64, id itemID) (*blobpb.Item, error) {
 // readEntry returns the chunk of a row that may be outdated, or nil.
 func (s *chunkStore) readEntry(entry chunkEntry) (*blobpb.Item, error) {
 	// A second read needs a concurrent relocation or rewrite of this chunk.
-	for failedPosition := (wal.Position{}); !entry.isTombstone() && entry.position != failedPosition; {
+	for failedPosition := (wal.Position{}); !entry.isTombstone() && !entry.isStale && entry.position != failedPosition; {
 		item, err := readItemAt(s.packs, entry.position, entry.groupID, entry.id)
 		if err == nil && entry.isDamaged {
-			_, err = s.setDamaged(entry, false)
+			// The replay may not have recognized a stub in the damaged record.
+			_, err = s.replaceEntry(entry, newChunkEntry(entry.groupID, item, entry.position))
 		}
 		if !isDamage(err) {
 			return item, err
@@ -185,23 +198,38 @@ func (s *chunkStore) readEntry(entry chunkEntry) (*blobpb.Item, error) {
 	return nil, nil
 }
 
-func (s *chunkStore) getDigests(groupID uint64) ([]*blobpb.Digest, error) {
+// visitBuckets calls visit with a current copy of each bucket of a group through maxNumber, in any order.
+func (s *chunkStore) visitBuckets(groupID, maxNumber uint64, visit func(number uint64, bucket chunkBucket)) error {
 	s.mutex.Lock()
 	buckets := maps.Clone(s.buckets[groupID])
 	s.mutex.Unlock()
-	var digests []*blobpb.Digest
 	for number, bucket := range buckets {
+		if number > maxNumber {
+			continue
+		}
 		current, err := s.computeBucket(groupID, number, bucket, func(chunkEntry) {})
 		if err != nil {
-			return nil, err
+			return err
 		}
-		if current.itemCount > 0 {
-			encoded := current.encode(number)
-			encoded.ByteCount = current.byteCount
+		visit(number, current)
+	}
+	return s.index.checkError(nil)
+}
+
+// selectDigests returns the nonempty digests that selectDigest takes from the buckets of a group.
+func (s *chunkStore) selectDigests(groupID uint64, selectDigest func(chunkBucket) (selected digest, byteCount uint64)) (digests []*blobpb.Digest, err error) {
+	err = s.visitBuckets(groupID, math.MaxUint64, func(number uint64, bucket chunkBucket) {
+		if selected, byteCount := selectDigest(bucket); selected.itemCount > 0 {
+			encoded := selected.encode(number)
+			encoded.ByteCount = byteCount
 			digests = append(digests, encoded)
 		}
-	}
-	return sortDigests(digests), s.index.checkError(nil)
+	})
+	return sortDigests(digests), err
+}
+
+func (s *chunkStore) getDigests(groupID uint64) ([]*blobpb.Digest, error) {
+	return s.selectDigests(groupID, func(bucket chunkBucket) (digest, uint64) { return bucket.digest, bucket.byteCount })
 }
 
 // computeBucket returns a copy of bucket whose digest is current. If that needs a scan, it calls visit for each row.
@@ -209,15 +237,22 @@ func (s *chunkStore) computeBucket(groupID, number uint64, bucket *chunkBucket, 
 	s.mutex.Lock()
 	current := *bucket
 	s.mutex.Unlock()
-	if current.computedAt == current.changeCount {
+	decodedCount := s.index.getDecodedCount(groupID)
+	if current.computedAt == current.changeCount && current.decodedCount == decodedCount {
 		return current, nil
 	}
-	current.digest, current.byteCount = digest{}, 0
+	current = chunkBucket{changeCount: current.changeCount, computedAt: current.changeCount, decodedCount: decodedCount}
 	start, end := getBucketBounds(number)
 	err := s.index.scanGroup(groupID, start, end, func(entry chunkEntry) bool {
 		if visit(entry); entry.isPresent() {
 			current.addItem(entry.id)
 			current.byteCount += uint64(entry.position.Length)
+			if entry.isStub() {
+				current.stubs.addItem(entry.id)
+				current.codedBytes += uint64(entry.stub.chunkBytes)
+			} else if entry.isCodable() {
+				current.codableBytes += uint64(entry.position.Length)
+			}
 		}
 		return true
 	})
@@ -228,21 +263,38 @@ func (s *chunkStore) computeBucket(groupID, number uint64, bucket *chunkBucket, 
 	defer s.mutex.Unlock()
 	if s.buckets[groupID][number] == bucket {
 		s.groupBytes[groupID] += current.byteCount - bucket.byteCount
+		if s.codedGroupBytes[groupID] += current.codedBytes - bucket.codedBytes; s.codedGroupBytes[groupID] == 0 {
+			delete(s.codedGroupBytes, groupID)
+		}
 	}
-	bucket.digest, bucket.computedAt, bucket.byteCount = current.digest, current.changeCount, current.byteCount
+	current.changeCount = bucket.changeCount
+	*bucket = current
 	return current, nil
 }
 
-func (s *chunkStore) listItems(groupID uint64, start itemID) ([]itemID, error) {
-	var ids []itemID
+// selectEntries returns up to listPageItems present rows that isSelected accepts, from start to the end of its bucket.
+func (s *chunkStore) selectEntries(groupID uint64, start itemID, isSelected func(chunkEntry) bool) (entries []chunkEntry, err error) {
 	_, end := getBucketBounds(start.getBucket())
-	err := s.index.scanGroup(groupID, start, end, func(entry chunkEntry) bool {
-		if entry.isPresent() {
-			ids = append(ids, entry.id)
+	err = s.index.scanGroup(groupID, start, end, func(entry chunkEntry) bool {
+		if entry.isPresent() && isSelected(entry) {
+			entries = append(entries, entry)
 		}
-		return len(ids) < listPageItems
+		return len(entries) < listPageItems
 	})
-	return ids, err
+	return entries, err
+}
+
+func listEntryIDs(entries []chunkEntry) []itemID {
+	ids := make([]itemID, len(entries))
+	for index, entry := range entries {
+		ids[index] = entry.id
+	}
+	return ids
+}
+
+func (s *chunkStore) listItems(groupID uint64, start itemID) ([]itemID, error) {
+	entries, err := s.selectEntries(groupID, start, chunkEntry.isPresent)
+	return listEntryIDs(entries), err
 }
 
 func (s *chunkStore) findMissing(groupID uint64, ids []itemID) ([]itemID, error) {
@@ -252,7 +304,7 @@ func (s *chunkStore) findMissing(groupID uint64, ids []itemID) ([]itemID, error)
 	var missing []itemID
 	err := s.index.scanGroup(groupID, ids[0], ids[len(ids)-1].getSuccessor(), func(entry chunkEntry) bool {
 		for ; len(ids) > 0 && compareItemIDs(ids[0], entry.id) <= 0; ids = ids[1:] {
-			if ids[0] != entry.id || entry.isDamaged {
+			if ids[0] != entry.id || entry.isDamaged || entry.isStale {
 				missing = append(missing, ids[0])
 			}
 		}
@@ -273,6 +325,7 @@ func (s *chunkStore) dropGroup(groupID uint64) error {
 	_, exists := s.buckets[groupID]
 	delete(s.buckets, groupID)
 	delete(s.groupBytes, groupID)
+	delete(s.codedGroupBytes, groupID)
 	delete(s.damageCandidates, groupID)
 	s.mutex.Unlock()
 	if !exists {

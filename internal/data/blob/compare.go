@@ -18,6 +18,7 @@ import (
 	"github.com/palisade-docs/quire/internal/rpc/admission"
 	"github.com/palisade-docs/quire/internal/rpc/transport"
 	"github.com/palisade-docs/quire/internal/storage/disk"
+	"github.com/palisade-docs/quire/internal/storage/throttle"
 )
 
 const (
@@ -189,26 +190,23 @@ func (c inventoryCopier) copyInventory(ctx context.Context) error {
 }
 
 func (c inventoryCopier) copyBucket(ctx context.Context, bucket uint64) error {
-	for start, _ := getBucketBounds(bucket); start.getBucket() == bucket; {
-		page, err := callWithTimeout(ctx, listMethod.Call, c.source, &blobpb.ListRequest{
-			GroupId: c.group.Id, GroupEpoch: c.group.Epoch, Kind: c.kind, StartEpoch: start.epoch, StartSequence: start.sequence,
+	return visitRemoteBucket(ctx, c.source, c.group, c.kind, bucket, c.holder.getCopyShare(c.group), func(ids []itemID) error { return c.copyMissingItems(ctx, ids) })
+}
+
+// visitRemoteBucket is visitBucketPages for the inventory of a member at the epoch of group.
+func visitRemoteBucket(ctx context.Context, member *transport.Peer, group *topologypb.BlobGroup, kind blobpb.Kind, bucket uint64, share *throttle.Limiter, visit func([]itemID) error) error {
+	return visitBucketPages(bucket, func(start itemID) ([]itemID, error) {
+		page, err := callWithTimeout(ctx, listMethod.Call, member, &blobpb.ListRequest{
+			GroupId: group.Id, GroupEpoch: group.Epoch, Kind: kind, StartEpoch: start.epoch, StartSequence: start.sequence,
 		})
+		if err == nil {
+			err = share.WaitForBytes(ctx, len(page.Ids))
+		}
 		if err != nil {
-			return err
+			return nil, err
 		}
-		ids, err := decodeItemIDs(page.Ids)
-		if err == nil {
-			err = c.holder.getCopyShare(c.group).WaitForBytes(ctx, len(page.Ids))
-		}
-		if err == nil {
-			err = c.copyMissingItems(ctx, ids)
-		}
-		if err != nil || len(ids) < listPageItems {
-			return err
-		}
-		start = ids[len(ids)-1].getSuccessor()
-	}
-	return nil
+		return decodeItemIDs(page.Ids)
+	}, visit)
 }
 
 // copyMissingItems skips items that the source has dropped since it listed them.
@@ -287,6 +285,7 @@ func (c inventoryCopier) storeCopies(response *blobpb.FetchResponse) error {
 	if err := h.useInventory(c.kind, func(store inventory) error { return storeMissingItems(store, c.group.Id, response.Items) }); err != nil {
 		return err
 	}
+	h.noteReceivedStubs(c.group.Id, response.Items)
 	h.metrics.copiedItems.Add(float64(len(response.Items)))
 	return nil
 }

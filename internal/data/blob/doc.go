@@ -1,5 +1,7 @@
 // Package blob stores immutable items, which are object chunks and bundle batches, on the members of
 // a blob group. A Holder keeps one node's copies, and a Client writes and reads them on any node.
+// With erasure coding, the members turn old, large chunks into fragments on nine holders (conversion.go), which
+// repair themselves (fragmentrepair.go), and back into replicas (decoding.go).
 //
 // Invariants:
 //   - A write succeeds only when write_quorum members of one group have verified and synced it,
@@ -18,6 +20,10 @@
 //     then, because the error may be transient. One holder's "missing" is never final.
 //   - An item is deleted only by a sweep, by the bundle floor, or when its holder has left the group
 //     and write_quorum members have confirmed that they have it.
+//   - A member replaces a replica with a stub (stub.go) only after nine holders have confirmed synced fragments with its
+//     header, at the group's current epoch and outside any move. Every rule above then counts the stub as the chunk.
+//   - A fragment is deleted only by a sweep, after its handoff to the next holder, or when the map says that its coding has
+//     ended or that its group was retired.
 //   - Compaction makes a copy and its index entry durable before it removes the original.
 //   - Chunks and batches use separate logs, so the sync of a chunk never delays that of a batch. The
 //     chunk index is derived from the packs and can always be rebuilt.

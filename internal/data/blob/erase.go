@@ -13,7 +13,7 @@ import (
 // anyGarbagePercent selects every pack that has garbage.
 const anyGarbagePercent = 100
 
-// EraseGarbage removes the bytes of all swept chunks. Those of the batches so far follow when the bundle floor passes them.
+// EraseGarbage removes the bytes of all swept chunks and fragments. Those of the batches so far follow when the bundle floor passes them.
 // isErased reports whether they have.
 func (h *Holder) EraseGarbage(ctx context.Context) (isErased func() bool, err error) {
 	if err = h.batches.log.RetireFiles(); err != nil {
@@ -24,14 +24,17 @@ func (h *Holder) EraseGarbage(ctx context.Context) (isErased func() bool, err er
 		return errors.Join(h.batches.relocateUncommittedBatches(ctx), h.batches.reclaimBelow(h.batches.getFloor()))
 	}
 	err = errors.Join(err, reclaimBatches(), h.erasePacks(ctx))
+	if h.fragments.isOpened.Load() {
+		err = errors.Join(err, h.fragments.erasePacks(ctx))
+	}
 	return func() bool { return areRemoved() || reclaimBatches() == nil && areRemoved() }, err
 }
 
 // erasePacks fails if a pack that has garbage now remains, unless that may have chunks which the index lacks.
-func (h *Holder) erasePacks(ctx context.Context) error {
-	ctx, cancel := h.limitToLifetime(ctx)
+func (k *storeKeeper) erasePacks(ctx context.Context) error {
+	ctx, cancel := k.limitToLifetime(ctx)
 	defer cancel()
-	return h.useChunks(func(chunks *chunkStore) error {
+	return k.useChunks(func(chunks *chunkStore) error {
 		usages, err := chunks.measurePacks(ctx, chunks.packs.ListSegments())
 		if err != nil {
 			return err

@@ -51,6 +51,10 @@ func (h *Holder) registerHandlers() {
 	})
 	findMissingMethod.Handle(server, h.handleFindMissing)
 	sweepMethod.Handle(server, h.handleSweep)
+	fetchFragmentMethod.Handle(server, h.fragments.handleFetch)
+	storeFragmentsMethod.Handle(server, h.fragments.handleStore)
+	sweepFragmentsMethod.Handle(server, h.fragments.handleSweep)
+	suspectFragmentMethod.HandleInOrder(server, h.fragments.handleSuspicion)
 }
 
 // waitForGroup returns the group from a map in which its epoch is at least minEpoch. After
@@ -289,9 +293,22 @@ func (h *Holder) useInventoryAt(ctx context.Context, groupID, epoch uint64, kind
 	return errcode.New(errcode.Unavailable, "node %d is not a member of blob group %d at epoch %d", h.env.NodeID, groupID, epoch)
 }
 
+// useListingAt is useInventoryAt for digests and listings, which the stubs have too.
+func (h *Holder) useListingAt(ctx context.Context, groupID, epoch uint64, kind blobpb.Kind, operation func(listing) error) error {
+	if kind != blobpb.Kind_KIND_STUB {
+		return h.useInventoryAt(ctx, groupID, epoch, kind, func(store inventory) error { return operation(store) })
+	}
+	return h.useInventoryAt(ctx, groupID, epoch, blobpb.Kind_KIND_CHUNK, func(store inventory) error {
+		if err := h.waitForEarlierStubs(ctx); err != nil {
+			return err
+		}
+		return operation(stubListing{store.(*chunkStore)})
+	})
+}
+
 func (h *Holder) handleGetDigests(ctx context.Context, request *blobpb.GetDigestsRequest) (*blobpb.GetDigestsResponse, error) {
 	response := &blobpb.GetDigestsResponse{}
-	return response, h.useInventoryAt(ctx, request.GroupId, request.GroupEpoch, request.Kind, func(store inventory) (err error) {
+	return response, h.useListingAt(ctx, request.GroupId, request.GroupEpoch, request.Kind, func(store listing) (err error) {
 		response.Digests, err = store.getDigests(request.GroupId)
 		return err
 	})
@@ -299,7 +316,7 @@ func (h *Holder) handleGetDigests(ctx context.Context, request *blobpb.GetDigest
 
 func (h *Holder) handleList(ctx context.Context, request *blobpb.ListRequest) (*blobpb.ListResponse, error) {
 	response := &blobpb.ListResponse{}
-	return response, h.useInventoryAt(ctx, request.GroupId, request.GroupEpoch, request.Kind, func(store inventory) error {
+	return response, h.useListingAt(ctx, request.GroupId, request.GroupEpoch, request.Kind, func(store listing) error {
 		ids, err := store.listItems(request.GroupId, itemID{request.StartEpoch, request.StartSequence})
 		response.Ids = appendItemIDs(nil, ids...)
 		return err

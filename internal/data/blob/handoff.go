@@ -92,21 +92,13 @@ func (s inventorySender) sendDamagedItems(ctx context.Context) error {
 }
 
 func (s inventorySender) sendBucket(ctx context.Context, bucket uint64) error {
-	for start, _ := getBucketBounds(bucket); start.getBucket() == bucket; {
-		var ids []itemID
-		err := s.holder.useInventory(s.kind, func(store inventory) (err error) {
+	return visitBucketPages(bucket, func(start itemID) (ids []itemID, err error) {
+		err = s.holder.useInventory(s.kind, func(store inventory) (err error) {
 			ids, err = store.listItems(s.group.Id, start)
 			return err
 		})
-		if err == nil && len(ids) > 0 {
-			err = s.sendMissingItems(ctx, ids)
-		}
-		if err != nil || len(ids) < listPageItems {
-			return err
-		}
-		start = ids[len(ids)-1].getSuccessor()
-	}
-	return nil
+		return ids, err
+	}, func(ids []itemID) error { return s.sendMissingItems(ctx, ids) })
 }
 
 // sendMissingItems skips items that have become garbage, and fails if the target lacks an unreadable one.
@@ -165,7 +157,8 @@ func (h *Holder) handleHandOff(ctx context.Context, request *blobpb.HandOffReque
 	response := &blobpb.HandOffResponse{}
 	return response, h.useInventoryAt(ctx, request.GroupId, request.GroupEpoch, request.Kind, func(store inventory) error {
 		if len(request.Items) > 0 {
-			if err := storeMissingItems(store, request.GroupId, request.Items); err != nil {
+			err := storeMissingItems(store, request.GroupId, request.Items)
+			if h.noteReceivedStubs(request.GroupId, request.Items); err != nil {
 				return err
 			}
 			h.metrics.copiedItems.Add(float64(len(request.Items)))

@@ -290,14 +290,14 @@ func TestErasureRelocatesTheBatchesAtTheFloorOfAnIdleCluster(t *testing.T) {
 // Scrub reads every copy on this node, and fetches again the damaged ones. It returns
 // before those fetches end. A holder also scrubs by itself, daily and at a lower rate.
 func (h *Holder) Scrub(ctx context.Context) error {
-	return h.scrubFrom(ctx, scrubCursor{}, nil, func(scrubCursor) {})
+	return h.scrubFrom(ctx, h.batches, scrubCursor{}, nil, func(scrubCursor) {})
 }
 
 // Sweep deletes this node's chunks of the group that have a lease epoch below leaseFloor and are not
 // live, and compacts sparse packs. isLive must be true for every such chunk that any readable
 // version references.
 func (h *Holder) Sweep(ctx context.Context, groupID, leaseFloor uint64, isLive func(object.ChunkID) bool) error {
-	err := h.sweepRange(ctx, groupID, leaseFloor, itemID{}, maxItemID, func(id itemID) bool {
+	_, err := h.sweepRange(ctx, groupID, leaseFloor, itemID{}, maxItemID, func(id itemID) bool {
 		return isLive(object.ChunkID{LeaseEpoch: id.epoch, Sequence: id.sequence})
 	})
 	if err != nil {

@@ -1,19 +1,14 @@
 package blob
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"slices"
-	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/lifetime"
 	"github.com/palisade-docs/quire/internal/cluster/environment"
-	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/data/blob/blobpb"
 	"github.com/palisade-docs/quire/internal/rpc/admission"
@@ -24,10 +19,10 @@ var errHolderClosed = errcode.New(errcode.Unavailable, "the blob holder is close
 
 // Holder stores one node's copies of chunks and bundle batches, and keeps them complete.
 type Holder struct {
-	env       environment.Environment
+	*storeKeeper
 	directory string
 	metrics   holderMetrics
-	tasks     *lifetime.Group
+	fragments *fragmentHolder
 	cache     *batchCache
 	opened    openedBatches
 	batches   *batchStore
@@ -36,7 +31,9 @@ type Holder struct {
 	servedBatches, fetchedBatches  largeBatchBudget
 	copySlots                      *admission.Queue
 
-	indexDamaged, scrubRequested, compactionRequested, groupReleased, rereadRequested lifetime.Signal
+	// stubLock is a semaphore. A conversion holds it from its last check of the group's epoch until its stubs are stored.
+	stubLock   chan struct{}
+	mapChanged lifetime.Signal
 	// damagedItemCount limits logging when a whole pack is lost.
 	damagedItemCount atomic.Uint64
 
@@ -50,10 +47,7 @@ type Holder struct {
 	// hadUnindexedSegments means that the previous process ended with such data. It is constant after OpenHolder.
 	hadUnindexedSegments bool
 
-	mutex sync.Mutex
-	// chunks is nil during a rebuild of its index, and after Close.
-	chunks *chunkStore
-	// groups has the groups in which the node is a member or joining, or has data to delete.
+	// mutex guards groups and newGroups. groups has the groups in which the node is a member or joining, or has data to delete.
 	groups    map[uint64]*groupState
 	newGroups newGroupTracker
 }
@@ -61,14 +55,14 @@ type Holder struct {
 // OpenHolder recovers the data in directory, registers the holder's RPCs and starts its maintenance.
 func OpenHolder(env environment.Environment, directory string) (*Holder, error) {
 	h := &Holder{
-		env: env, directory: directory, metrics: newHolderMetrics(env.Metrics), tasks: lifetime.NewGroup(), cache: newBatchCache(), copySlots: newCopySlots(),
-		indexDamaged: lifetime.NewSignal(), scrubRequested: lifetime.NewSignal(), newGroups: newGroupTracker{invalidated: lifetime.NewSignal()},
-		compactionRequested: lifetime.NewSignal(),
-		groupReleased:       lifetime.NewSignal(),
-		rereadRequested:     lifetime.NewSignal(), unindexedQuorumLock: make(chan struct{}, 1), groups: map[uint64]*groupState{},
+		storeKeeper: newStoreKeeper(env, env.FS.PathJoin(directory, chunkDirectory), lifetime.NewGroup()),
+		directory:   directory, metrics: newHolderMetrics(env.Metrics), cache: newBatchCache(), copySlots: newCopySlots(),
+		newGroups: newGroupTracker{invalidated: lifetime.NewSignal()}, unindexedQuorumLock: make(chan struct{}, 1), groups: map[uint64]*groupState{},
+		stubLock: make(chan struct{}, 1), mapChanged: lifetime.NewSignal(),
 		chunkAdmission: newDiskQueues(env.GetMemoryBytes(), chunkWriteMemoryDivisor), batchAdmission: newDiskQueues(env.GetMemoryBytes(), batchWriteMemoryDivisor),
 		servedBatches: newLargeBatchBudget(env.GetMemoryBytes()), fetchedBatches: newLargeBatchBudget(env.GetMemoryBytes()),
 	}
+	h.onItemDamage, h.onUnknownLoss, h.fragments = h.handleItemDamage, h.compareAllGroups, newFragmentHolder(h)
 	var err error
 	h.batches, err = openBatchStore(env, GetBundleLogDirectory(env.FS, directory), h.handleItemDamage, func(segment uint64, err error) {
 		env.Logger.Error("bundle log segment is damaged; copying its batches from other members", "segment", segment, "error", err)
@@ -79,7 +73,7 @@ func OpenHolder(env environment.Environment, directory string) (*Holder, error) 
 	if err := h.openChunks(false); err != nil {
 		return nil, errors.Join(err, h.batches.log.Close())
 	}
-	if err := h.loadUnindexedQuorum(); err != nil {
+	if err := errors.Join(h.loadUnindexedQuorum(), h.fragments.openExistingStore()); err != nil {
 		return nil, errors.Join(err, h.Close())
 	}
 	h.registerHandlers()
@@ -87,7 +81,9 @@ func OpenHolder(env environment.Environment, directory string) (*Holder, error) 
 	h.tasks.Start(h.followView)
 	h.tasks.Start(h.detectSuspends)
 	h.tasks.Start(h.maintainChunks)
-	h.tasks.Start(h.scrubPeriodically)
+	h.tasks.Start(func(ctx context.Context) { h.scrubPeriodically(ctx, directory, h.batches) })
+	h.tasks.Start(h.fragments.followMaps)
+	h.tasks.Start(h.runConversions)
 	h.tasks.Start(h.runRereads)
 	h.tasks.Start(h.expireStartQuorum)
 	return h, nil
@@ -102,67 +98,7 @@ func (h *Holder) cacheWholeBatch(batchID uint64, batch []byte) {
 // Close stops maintenance, waits for running operations and closes the files.
 func (h *Holder) Close() error {
 	h.tasks.Stop()
-	return errors.Join(h.closeChunks(), h.batches.log.Close())
-}
-
-func (h *Holder) openChunks(discardIndex bool) error {
-	chunks, err := openChunkStore(h.env, h.env.FS.PathJoin(h.directory, chunkDirectory), chunkListener{
-		onItemDamage: h.handleItemDamage,
-		onSegmentDamage: func(segment uint64, err error) {
-			h.env.Logger.Error("chunk pack is damaged; copying its chunks from other members", "pack", segment, "error", err)
-			h.scrubRequested.Send()
-			h.compactionRequested.Send()
-		},
-		onIndexDamage: func(err error) {
-			if h.env.Disk.HasFailedSync() {
-				// err may be that of another file, and the node is stopping.
-				return
-			}
-			h.env.Logger.Error("chunk index is damaged", "error", err.Error())
-			h.indexDamaged.Send()
-		},
-	}, discardIndex)
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	h.chunks = chunks
-	h.rereadRequested.Send()
-	return err
-}
-
-func (h *Holder) closeChunks() error {
-	h.mutex.Lock()
-	chunks := h.chunks
-	h.chunks = nil
-	h.mutex.Unlock()
-	if chunks == nil {
-		return nil
-	}
-	return chunks.close()
-}
-
-// useChunks runs operation with the chunk store, if that is verified.
-func (h *Holder) useChunks(operation func(*chunkStore) error) error {
-	return h.useUnverifiedChunks(func(chunks *chunkStore) error {
-		if !chunks.isVerified.Load() {
-			return errIndexUnverified
-		}
-		return operation(chunks)
-	})
-}
-
-// useUnverifiedChunks runs operation with the chunk store, which stays open meanwhile. operation may read and store chunks,
-// and list the groups. It must not take a row for a readable chunk, nor the absence of known damage for an intact store.
-func (h *Holder) useUnverifiedChunks(operation func(*chunkStore) error) error {
-	h.mutex.Lock()
-	chunks := h.chunks
-	if chunks == nil {
-		h.mutex.Unlock()
-		return errHolderClosed
-	}
-	chunks.users.Add(1)
-	h.mutex.Unlock()
-	defer chunks.users.Done()
-	return operation(chunks)
+	return errors.Join(h.closeChunks(), h.fragments.closeChunks(), h.batches.log.Close())
 }
 
 // useInventory runs operation with the inventory of the given kind.
@@ -185,62 +121,23 @@ func (h *Holder) useUnverifiedInventory(kind blobpb.Kind, operation func(invento
 	return h.useInventory(kind, operation)
 }
 
-// maintainChunks rebuilds a damaged index, and frees the space of swept chunks and dropped groups.
-func (h *Holder) maintainChunks(ctx context.Context) {
-	// quiet fires once no garbage has appeared, and no compaction has failed, for two read windows.
-	// settled fires as long after the last release of a group, however many deletes follow.
-	var quiet, settled <-chan time.Time
-	startTimer := func() <-chan time.Time {
-		readWindowMs := cmp.Or(h.env.View.GetState().Map.Settings.GetReadWindowMs(), topology.NewDefaultSettings().ReadWindowMs)
-		return time.After(2 * time.Duration(readWindowMs) * time.Millisecond)
-	}
-	compactPacks := func(livePercent int64) {
-		err := h.useChunks(func(chunks *chunkStore) error { return chunks.compactPacks(ctx, livePercent) })
-		if err != nil && ctx.Err() == nil {
-			h.env.Logger.Warn("compaction of chunk packs failed", "error", err)
-		}
-		if err != nil || livePercent != quietMaxLivePercent {
-			quiet = startTimer()
-		}
-	}
-	for h.waitForVerification(ctx) {
-		select {
-		case <-ctx.Done():
-			return
-		case <-h.compactionRequested:
-			compactPacks(maxLivePercent)
-		case <-h.groupReleased:
-			compactPacks(maxLivePercent)
-			settled = startTimer()
-		case <-settled:
-			compactPacks(quietMaxLivePercent)
-		case <-quiet:
-			compactPacks(quietMaxLivePercent)
-		case <-h.indexDamaged:
-			if !errors.Is(h.useUnverifiedChunks(func(chunks *chunkStore) error { return chunks.index.checkError(nil) }), errIndexDamaged) {
-				continue // The damaged index has been replaced already, or the node is stopping.
-			}
-			if err := h.closeChunks(); err != nil {
-				h.env.Logger.Warn("closing the damaged chunk index failed", "error", err)
-			}
-			// The rebuild omits the chunks in damaged packs without naming their groups.
-			for _, group := range h.env.View.GetState().Map.BlobGroups {
-				h.requestComparison(group.Id, true)
-			}
-			if err := h.openChunks(true); err != nil {
-				h.env.OnFatal(fmt.Errorf("rebuild chunk index: %w", err))
-				return
-			}
-		}
+// compareAllGroups treats every group as damaged.
+func (h *Holder) compareAllGroups() {
+	for _, group := range h.env.View.GetState().Map.BlobGroups {
+		h.requestComparison(group.Id, true)
 	}
 }
 
-func (h *Holder) handleItemDamage(groupID uint64, id itemID, err error) {
+func (h *Holder) logItemDamage(groupID uint64, id itemID, err error) {
 	h.metrics.damagedItems.Inc()
 	if count := h.damagedItemCount.Add(1); count <= 100 || count%1000 == 0 {
 		h.env.Logger.Error("a copy is damaged or unreadable; keeping it until another member has replaced it",
 			"group", groupID, "epoch", id.epoch, "sequence", id.sequence, "damaged_count", count, "error", err)
 	}
+}
+
+func (h *Holder) handleItemDamage(groupID uint64, id itemID, err error) {
+	h.logItemDamage(groupID, id, err)
 	h.requestComparison(groupID, true)
 	h.rereadRequested.Send()
 }

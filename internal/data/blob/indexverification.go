@@ -140,20 +140,3 @@ func (s *chunkStore) verifyNextBucket(ctx context.Context, groupID uint64, start
 	_, end = getBucketBounds(ids[0].getBucket())
 	return end, errors.Join(err, s.env.Background.Repair.WaitForBytes(ctx, rowCount*chunkKeyBytes))
 }
-
-// waitForVerification returns once the current chunk store, if any, is verified, has failed or has closed. It returns false if ctx has ended.
-func (h *Holder) waitForVerification(ctx context.Context) bool {
-	h.mutex.Lock()
-	chunks := h.chunks
-	h.mutex.Unlock()
-	if chunks != nil {
-		select {
-		case <-chunks.verificationEnded:
-		case <-ctx.Done():
-		}
-	}
-	return ctx.Err() == nil
-}
-
-// isVerifying reports whether the chunk store is open and not yet verified. The caller holds h.mutex.
-func (h *Holder) isVerifying() bool { return h.chunks != nil && !h.chunks.isVerified.Load() }

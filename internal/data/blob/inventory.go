@@ -11,16 +11,21 @@ import (
 	"github.com/palisade-docs/quire/internal/storage/wal"
 )
 
-// inventory is a holder's items of one kind.
-type inventory interface {
-	// storeItems returns once the items are durable and visible to the other methods.
-	storeItems(groupID uint64, items []*blobpb.Item) error
-	// readItem returns nil if the item is absent or damaged. A damaged item that it can read is present again.
-	readItem(groupID uint64, id itemID) (*blobpb.Item, error)
+// listing is the ids of some items.
+type listing interface {
 	// getDigests returns the digest of each bucket that has items, in ascending order.
 	getDigests(groupID uint64) ([]*blobpb.Digest, error)
 	// listItems returns up to listPageItems ids from start to the end of its bucket, in ascending order.
 	listItems(groupID uint64, start itemID) ([]itemID, error)
+}
+
+// inventory is a holder's items of one kind.
+type inventory interface {
+	listing
+	// storeItems returns once the items are durable and visible to the other methods.
+	storeItems(groupID uint64, items []*blobpb.Item) error
+	// readItem returns nil if the item is absent or damaged. A damaged item that it can read is present again.
+	readItem(groupID uint64, id itemID) (*blobpb.Item, error)
 	// findMissing returns those of the ascending ids that are neither present nor known to be garbage.
 	findMissing(groupID uint64, ids []itemID) ([]itemID, error)
 	// listDamagedItems returns, in ascending order, the items whose last read failed. The methods above omit them.
@@ -53,6 +58,21 @@ func containsItems(store inventory, groupID uint64) (bool, error) {
 		}
 	}
 	return false, err
+}
+
+// visitBucketPages calls visit with each nonempty page of a bucket. listPage is like inventory.listItems.
+func visitBucketPages(bucket uint64, listPage func(start itemID) ([]itemID, error), visit func([]itemID) error) error {
+	for start, _ := getBucketBounds(bucket); start.getBucket() == bucket; {
+		ids, err := listPage(start)
+		if err != nil || len(ids) == 0 {
+			return err
+		}
+		start = ids[len(ids)-1].getSuccessor()
+		if err := visit(ids); err != nil || len(ids) < listPageItems {
+			return err
+		}
+	}
+	return nil
 }
 
 // digest summarizes a set of ids, independently of their order.

@@ -18,7 +18,9 @@ import (
 
 const (
 	recordFormatVersion = 1
-	itemIDBytes         = 16
+	// stubFormatVersion replaces recordFormatVersion in the record of a stub.
+	stubFormatVersion = 2
+	itemIDBytes       = 16
 	// recordHeaderBytes holds the format version, group id, item id and checksum.
 	recordHeaderBytes = 1 + 8 + itemIDBytes + 4
 	// bucketShift maps an item's epoch to the bucket of its digest.
@@ -95,12 +97,19 @@ func verifyItems(items []*blobpb.Item) error {
 		if checksum := codec.UpdateChecksumInSteps(0, item.Data); checksum != item.Checksum {
 			return errcode.New(errcode.ChecksumMismatch, "item %v has checksum %08x, expected %08x", getItemID(item), checksum, item.Checksum)
 		}
+		if item.IsStub && len(item.Data) != stubBytes {
+			return errcode.New(errcode.InvalidArgument, "stub %v has %d bytes, expected %d", getItemID(item), len(item.Data), stubBytes)
+		}
 	}
 	return nil
 }
 
 func appendRecordHeader(buffer []byte, groupID uint64, item *blobpb.Item) []byte {
-	buffer = binary.LittleEndian.AppendUint64(append(buffer, recordFormatVersion), groupID)
+	formatVersion := byte(recordFormatVersion)
+	if item.IsStub {
+		formatVersion = stubFormatVersion
+	}
+	buffer = binary.LittleEndian.AppendUint64(append(buffer, formatVersion), groupID)
 	return binary.LittleEndian.AppendUint32(appendItemIDs(buffer, getItemID(item)), item.Checksum)
 }
 
@@ -123,12 +132,12 @@ func appendItems(log *wal.Log, getGroupID func(index int) uint64, items []*blobp
 
 // decodeRecord returns an item whose data aliases record.
 func decodeRecord(record []byte) (groupID uint64, item *blobpb.Item, err error) {
-	if len(record) < recordHeaderBytes || record[0] != recordFormatVersion {
+	if len(record) < recordHeaderBytes || record[0] != recordFormatVersion && (record[0] != stubFormatVersion || len(record) != recordHeaderBytes+stubBytes) {
 		return 0, nil, fmt.Errorf("blob record of %d bytes is not of format version %d: %w", len(record), recordFormatVersion, codec.ErrMalformed)
 	}
 	id := decodeItemID(record[9:])
 	return binary.LittleEndian.Uint64(record[1:]), &blobpb.Item{
-		Epoch: id.epoch, Sequence: id.sequence,
+		Epoch: id.epoch, Sequence: id.sequence, IsStub: record[0] == stubFormatVersion,
 		Checksum: binary.LittleEndian.Uint32(record[9+itemIDBytes:]), Data: record[recordHeaderBytes:],
 	}, nil
 }

@@ -237,7 +237,8 @@ func TestErasureAndCompactionWaitForTheVerification(t *testing.T) {
 		f := newFixture(t, 1, newGroup(1, 1, 1))
 		chunks := f.putChunksInPacks(20)
 		purged, live := chunks[30], slices.Delete(slices.Clone(chunks), 30, 31)
-		requireNoError(t, f.holders[1].sweepRange(t.Context(), 1, 2, itemID{}, maxItemID, func(id itemID) bool { return id != convertChunkID(purged.ref.ID) }))
+		_, err := f.holders[1].sweepRange(t.Context(), 1, 2, itemID{}, maxItemID, func(id itemID) bool { return id != convertChunkID(purged.ref.ID) })
+		requireNoError(t, err)
 		synctest.Wait()
 		f.stopNode(1)
 		packs := f.listFiles(1, "chunks/packs", ".wal")
@@ -252,7 +253,7 @@ func TestErasureAndCompactionWaitForTheVerification(t *testing.T) {
 		}
 		resume()
 		f.waitUntilComplete(1)
-		_, err := f.holders[1].EraseGarbage(t.Context())
+		_, err = f.holders[1].EraseGarbage(t.Context())
 		requireNoError(t, err)
 		if f.hasBytesInPacks(1, purged.data) {
 			t.Error("a pack has the purged chunk after the erasure")

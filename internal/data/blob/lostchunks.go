@@ -2,10 +2,14 @@ package blob
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/palisade-docs/quire/internal/base/object"
+	"github.com/palisade-docs/quire/internal/cluster/environment"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
+	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/data/blob/blobpb"
 )
 
@@ -18,8 +22,8 @@ func MayBeLost(clusterMap *topology.Map, ref object.ChunkRef) bool {
 	return ref.GroupID < clusterMap.NextBlobGroupId // A group leaves the map only when it is empty.
 }
 
-// IsChunkLost reports whether a forced removal gave up the chunk: it is older than that removal, and every node
-// that may hold it answers that it has no copy. Any failure makes the result false.
+// IsChunkLost reports whether a forced removal gave up the chunk: it is older than that removal, every node that may hold it answers
+// that it has no replica, and too few have fragments. Any failure makes the result false.
 func (c *Client) IsChunkLost(ctx context.Context, ref object.ChunkRef) bool {
 	clusterMap := c.env.View.GetState().Map
 	group := clusterMap.FindBlobGroup(ref.GroupID)
@@ -28,15 +32,44 @@ func (c *Client) IsChunkLost(ctx context.Context, ref object.ChunkRef) bool {
 	}
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
-	request := &blobpb.FetchRequest{GroupId: ref.GroupID, Kind: blobpb.Kind_KIND_CHUNK, Ids: appendItemIDs(nil, convertChunkID(ref.ID))}
+	_, err := recoverChunk(ctx, c.env, group, convertChunkID(ref.ID))
+	return errors.Is(err, errChunkLost)
+}
+
+var errChunkLost = errors.New("a forced removal has given up the chunk")
+
+// recoverChunk returns a chunk from its fragments, or else from a replica, without a reference to it. It returns errChunkLost
+// under the conditions of IsChunkLost.
+func recoverChunk(ctx context.Context, env environment.Environment, group *topologypb.BlobGroup, id itemID) (*blobpb.Item, error) {
+	isAbsent, clusterMap := true, env.View.GetState().Map
+	var errs []error
+	if group.Coding != nil {
+		read := fragmentRead{env: env, group: group, id: id, isBackground: true}
+		item, err := read.readChunk(ctx)
+		if err == nil {
+			return item, nil
+		}
+		isAbsent, errs = !read.mayHaveMissedFragment, []error{err}
+	}
+	request := &blobpb.FetchRequest{GroupId: group.Id, Kind: blobpb.Kind_KIND_CHUNK, Ids: appendItemIDs(nil, id)}
 	// A former member deletes its copy only after the members have it, so it is asked first.
 	for _, holder := range slices.Concat(group.PendingHandoffs, group.Members, group.Joining) {
 		if clusterMap.FindNode(holder) == nil {
 			continue
+		} else if !env.Peers.IsHealthy(holder) {
+			isAbsent = false
+			continue
 		}
-		if response, err := fetchMethod.Call(ctx, c.env.Peers.GetPeer(holder), request); err != nil || len(response.Items) > 0 {
-			return false
+		response, err := callWithTimeout(ctx, fetchMethod.Call, env.Peers.GetPeer(holder), request)
+		if err == nil && len(response.Items) == 1 && !response.Items[0].IsStub {
+			if err = verifyItems(response.Items); err == nil {
+				return response.Items[0], nil
+			}
 		}
+		isAbsent, errs = isAbsent && err == nil, append(errs, err)
 	}
-	return c.env.View.GetState().Map.FindBlobGroup(ref.GroupID).GetEpoch() == group.Epoch
+	if isAbsent && id.epoch < group.MinIntactLeaseEpoch && env.View.GetState().Map.FindBlobGroup(group.Id).GetEpoch() == group.Epoch {
+		return nil, errChunkLost
+	}
+	return nil, errors.Join(append(errs, fmt.Errorf("no reachable member of blob group %d has a replica of chunk %v", group.Id, id))...)
 }

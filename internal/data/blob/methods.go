@@ -32,4 +32,10 @@ var (
 	compareMethod         = transport.NewMethod[blobpb.CompareRequest, blobpb.Empty]("blob.Compare", transport.LaneBulk)
 	findMissingMethod     = transport.NewMethod[blobpb.FetchRequest, blobpb.FindMissingResponse]("blob.FindMissing", transport.LaneBundle)
 	sweepMethod           = transport.NewMethod[blobpb.SweepRequest, blobpb.Empty]("blob.Sweep.v2", transport.LaneBulk)
+
+	// Only a map of cluster version 7 has fragment holders.
+	fetchFragmentMethod   = transport.NewMethod[blobpb.FragmentRequest, blobpb.FetchFragmentResponse]("blob.FetchFragment", transport.LaneBulk)
+	storeFragmentsMethod  = transport.NewMethod[blobpb.StoreFragmentsRequest, blobpb.StoreFragmentsResponse]("blob.StoreFragments", transport.LaneBulk)
+	sweepFragmentsMethod  = transport.NewMethod[blobpb.SweepRequest, blobpb.Empty]("blob.SweepFragments", transport.LaneBulk)
+	suspectFragmentMethod = transport.NewMethod[blobpb.FragmentRequest, blobpb.Empty]("blob.SuspectFragment", transport.LaneBulk)
 )

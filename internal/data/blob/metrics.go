@@ -19,6 +19,8 @@ type holderMetrics struct {
 	storedChunkBytes, storedBatchBytes prometheus.Counter
 	damagedItems, copiedItems          prometheus.Counter
 	sweptChunks                        prometheus.Counter
+	codedBytes, decodedBytes           prometheus.Counter
+	repairedFragments, restoredStubs   prometheus.Counter
 	storeBatchSeconds                  prometheus.Histogram
 }
 
@@ -29,6 +31,10 @@ func newHolderMetrics(registerer prometheus.Registerer) holderMetrics {
 		damagedItems:      newCounter(registerer, "damaged_items_total", "Damaged copies of chunks and batches that this holder dropped."),
 		copiedItems:       newCounter(registerer, "copied_items_total", "Chunks and batches that this holder copied from other members."),
 		sweptChunks:       newCounter(registerer, "swept_chunks_total", "Chunks that this holder deleted as garbage."),
+		codedBytes:        newCounter(registerer, "coded_bytes_total", "Bytes of the replicas that this holder deleted after erasure coding."),
+		decodedBytes:      newCounter(registerer, "decoded_bytes_total", "Bytes of the replicas that this holder restored from fragments."),
+		repairedFragments: newCounter(registerer, "repaired_fragments_total", "Fragments that this holder copied or reconstructed."),
+		restoredStubs:     newCounter(registerer, "restored_stubs_total", "Coded chunks that all members had lost, and that this holder gave them again."),
 		storeBatchSeconds: newLatencyHistogram(registerer, "store_batch_seconds", "Time for this holder to append and sync a batch."),
 	}
 }

@@ -23,7 +23,7 @@ func TestRelayKeepsMoreBatchesThanOtherHolders(t *testing.T) {
 	bundle := make([]byte, 1<<20)
 	batch, oldest := appendBundle(newBatchBuffer(len(bundle)), 0, bundle), []object.BundleRef{{}}
 	for _, isRelay := range []bool{false, true} {
-		holder := &Holder{cache: newBatchCache()}
+		holder := &Holder{storeKeeper: &storeKeeper{}, cache: newBatchCache()}
 		holder.env.MemoryBytes = 8 << 30
 		if isRelay {
 			holder.FindCachedBundles(oldest)

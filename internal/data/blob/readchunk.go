@@ -128,40 +128,72 @@ func isChunkIntact(item *blobpb.Item, ref object.ChunkRef) bool {
 // errcode.Unavailable, never errcode.NotFound.
 func (c *Client) GetChunk(ctx context.Context, ref object.ChunkRef) ([]byte, error) {
 	c.metrics.chunkReads.Inc()
-	id := convertChunkID(ref.ID)
+	var item *blobpb.Item
 	if c.local != nil && !c.env.Disk.IsStalled() && c.local.isAssigned(c.local.findGroup(ref.GroupID)) {
-		item, err := disk.RunRead(c.env.Disk, func() (item *blobpb.Item, err error) {
+		// After an error, the other holders are asked.
+		item, _ = disk.RunRead(c.env.Disk, func() (item *blobpb.Item, err error) {
 			err = c.local.useUnverifiedChunks(func(chunks *chunkStore) (err error) {
-				item, err = chunks.readItem(ref.GroupID, id)
+				item, err = chunks.readItem(ref.GroupID, convertChunkID(ref.ID))
 				return err
 			})
 			return item, err
 		})
-		if err == nil && isChunkIntact(item, ref) {
+		if isChunkIntact(item, ref) {
 			return item.Data, nil
 		}
 	}
-	var data []byte
+	var replicaErr error
+	if group := c.env.View.GetState().Map.FindBlobGroup(ref.GroupID); !item.GetIsStub() && (!mayBeCoded(group, ref) || slices.ContainsFunc(group.Members, c.env.Peers.IsHealthy)) {
+		if item, replicaErr = c.fetchChunk(ctx, ref, true); replicaErr == nil && !item.IsStub {
+			return item.Data, nil
+		}
+		if replicaErr != nil && !mayBeCoded(c.env.View.GetState().Map.FindBlobGroup(ref.GroupID), ref) {
+			return nil, replicaErr
+		}
+	}
+	data, err := c.readCodedChunk(ctx, ref)
+	if err != nil && replicaErr == nil {
+		// Some member may not have coded the chunk yet, or may have decoded it.
+		if item, replicaErr = c.fetchChunk(ctx, ref, false); replicaErr == nil {
+			return item.Data, nil
+		}
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w: %w", errcode.New(errcode.Unavailable, "blob group %d has neither a reachable replica nor enough fragments of a chunk: %v", ref.GroupID, err), replicaErr)
+	}
+	return data, nil
+}
+
+// fetchChunk returns an intact replica, or with acceptsStub the stub of the first holder that has one instead.
+func (c *Client) fetchChunk(ctx context.Context, ref object.ChunkRef, acceptsStub bool) (item *blobpb.Item, err error) {
 	var once sync.Once
+	id := convertChunkID(ref.ID)
 	request := &blobpb.FetchRequest{GroupId: ref.GroupID, Kind: blobpb.Kind_KIND_CHUNK, Ids: appendItemIDs(nil, id)}
 	method, allowance := fetchMethod, time.Duration(ref.Size)*time.Second/hedgeBytesPerSecond
 	if ref.Size <= maxSmallChunkBytes {
 		method = fetchSmallMethod
 	}
-	err := c.readFromHolders(ctx, ref.GroupID, allowance, func(ctx context.Context, peer *transport.Peer) (bool, error) {
+	var fetched *blobpb.Item
+	err = c.readFromHolders(ctx, ref.GroupID, allowance, func(ctx context.Context, peer *transport.Peer) (bool, error) {
 		ctx, cancel := transport.WithTransferTimeout(ctx, readTimeout, maxChunkReadTimeout)
 		defer cancel()
 		response, err := method.Call(ctx, peer, request)
 		if err != nil {
 			return false, cmp.Or(context.Cause(ctx), err)
 		}
-		if len(response.Items) != 1 || !isChunkIntact(response.Items[0], ref) {
+		switch isStub := len(response.Items) == 1 && response.Items[0].IsStub; {
+		case isStub && !acceptsStub:
+			return false, fmt.Errorf("chunk %v is erasure-coded", id)
+		case !isStub && (len(response.Items) != 1 || !isChunkIntact(response.Items[0], ref)):
 			return true, fmt.Errorf("chunk %v is missing or differs from its reference", id)
 		}
-		once.Do(func() { data = response.Items[0].Data })
+		once.Do(func() { fetched = response.Items[0] })
 		return false, nil
 	})
-	return data, err
+	if err != nil {
+		return nil, err
+	}
+	return fetched, nil
 }
 
 // ReadBody returns length bytes of a body from offset, clipped to its size. The result may alias the

@@ -56,12 +56,27 @@ type groupState struct {
 	// handoffEpoch is the last epoch at which write_quorum members had every local item, or 0.
 	handoffEpoch uint64
 	audit        groupAudit
+	// decodedEpoch is 0, or the epoch at which the verified inventory with decodedVerificationID had no stub left to decode.
+	decodedEpoch, decodedVerificationID uint64
+	// stubReceiptCount rises with each arrival of stubs, which voids a running search for them.
+	stubReceiptCount uint64
+}
+
+// isCompleteAt reports whether the last comparison had the given epoch, and nothing is known to be missing. s may be nil.
+func (s *groupState) isCompleteAt(epoch uint64) bool {
+	return s != nil && s.isCompared && s.comparedEpoch == epoch && !s.isCopying && s.damageCount == s.repairedCount
+}
+
+// isDecodedAt reports whether the node has a replica of each chunk that the group had at epoch, unless that is lost. s may be nil.
+func (s *groupState) isDecodedAt(epoch uint64) bool {
+	return s.isCompleteAt(epoch) && s.decodedEpoch == epoch && s.verificationID == s.decodedVerificationID
 }
 
 // FillReport sets the fields that list groups. A member's group counts as incomplete from
 // the holder's start, and from a change of the group's epoch, until a comparison has succeeded.
 func (h *Holder) FillReport(report *topologypb.NodeReport) {
 	clusterMap := h.env.View.GetState().Map
+	coding := h.fragments.buildReport(clusterMap)
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	report.CopiedGroups, report.EmptyGroups, report.IncompleteGroups, report.UnverifiedGroups, report.HandedOffGroups = nil, nil, nil, nil, nil
@@ -69,14 +84,17 @@ func (h *Holder) FillReport(report *topologypb.NodeReport) {
 	report.UnindexedQuorum, report.SurplusGroups, report.AuditedGroups = h.unindexedQuorum.Load(), nil, nil
 	isVerified := h.chunks != nil && !h.isVerifying()
 	if report.GroupBytes, report.IsVerifyingChunks = nil, !isVerified; isVerified {
-		report.GroupBytes = h.chunks.getGroupBytes()
+		report.GroupBytes, coding.CodedGroupBytes = h.chunks.getGroupBytes(), h.chunks.getCodedGroupBytes()
 	}
 	for _, state := range h.groups {
 		report.UnreadableItemCount += uint64(state.unreadableItemCount)
 	}
 	for _, group := range clusterMap.BlobGroups {
 		state := h.groups[group.Id]
-		isComplete := state != nil && state.isCompared && state.comparedEpoch == group.Epoch && !state.isCopying && state.damageCount == state.repairedCount
+		isComplete := state.isCompleteAt(group.Epoch)
+		if state.isDecodedAt(group.Epoch) {
+			coding.DecodedGroups = append(coding.DecodedGroups, &topologypb.GroupEpoch{GroupId: group.Id, Epoch: group.Epoch})
+		}
 		if isComplete && slices.Contains(group.Joining, h.env.NodeID) {
 			report.CopiedGroups = append(report.CopiedGroups, &topologypb.GroupEpoch{GroupId: group.Id, Epoch: group.Epoch})
 		}
@@ -98,6 +116,9 @@ func (h *Holder) FillReport(report *topologypb.NodeReport) {
 		if (state == nil && isVerified && report.UnindexedSegmentCount == 0 || state != nil && state.handoffEpoch == group.Epoch) && slices.Contains(group.PendingHandoffs, h.env.NodeID) {
 			report.HandedOffGroups = append(report.HandedOffGroups, &topologypb.GroupEpoch{GroupId: group.Id, Epoch: group.Epoch})
 		}
+	}
+	if report.Coding = nil; coding.SizeVT() > 0 {
+		report.Coding = coding
 	}
 }
 
@@ -127,6 +148,8 @@ func (h *Holder) followView(ctx context.Context) {
 		state := h.env.View.GetState()
 		if state.Map != lastMap {
 			h.startGroups(state.Map)
+			h.mapChanged.Send()
+			h.fragments.mapChanged.Send()
 			// The write may wait for the space that reclaimBelow frees.
 			h.tasks.Start(h.updateUnindexedQuorumOrStop)
 		}
@@ -139,6 +162,7 @@ func (h *Holder) followView(ctx context.Context) {
 		if isFull && !wasFull {
 			// Packs that were too dense to compact may qualify now.
 			h.compactionRequested.Send()
+			h.fragments.compactionRequested.Send()
 		}
 		lastMap, lastFloor, wasFull = state.Map, state.Watermarks.BundleFloor, isFull
 		select {
@@ -233,6 +257,9 @@ func (h *Holder) maintainGroup(ctx context.Context, groupID uint64, state *group
 // checkSealedGroup sets state.emptyEpoch if the node has no item of group. A write that the node stores
 // afterward is not acknowledged, because the seal has raised the epoch.
 func (h *Holder) checkSealedGroup(group *topologypb.BlobGroup, state *groupState) error {
+	h.mutex.Lock()
+	stubReceiptCount := state.stubReceiptCount
+	h.mutex.Unlock()
 	for _, kind := range itemKinds {
 		var hasItems bool
 		err := h.useInventory(kind, func(store inventory) (err error) {
@@ -248,7 +275,9 @@ func (h *Holder) checkSealedGroup(group *topologypb.BlobGroup, state *groupState
 	}
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	state.emptyEpoch = group.Epoch
+	if state.stubReceiptCount == stubReceiptCount {
+		state.emptyEpoch = group.Epoch
+	}
 	return nil
 }
 

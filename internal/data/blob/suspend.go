@@ -15,9 +15,8 @@ func (h *Holder) detectSuspends(ctx context.Context) {
 	for previous := h.env.Clock.ReadInstant(); lifetime.SleepUntilTick(ctx, suspendPollInterval); {
 		now := h.env.Clock.ReadInstant()
 		if now.Sub(previous) > clock.MaxInactiveDuration {
-			for _, group := range h.env.View.GetState().Map.BlobGroups {
-				h.requestComparison(group.Id, true)
-			}
+			h.compareAllGroups()
+			h.fragments.onUnknownLoss()
 		}
 		previous = now
 	}

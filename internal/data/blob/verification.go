@@ -73,7 +73,7 @@ func (h *Holder) handleGetVerification(ctx context.Context, request *blobpb.GetV
 	defer h.mutex.Unlock()
 	// A comparison proceeds without a stalled member, and asks it again later.
 	response.IsDiskStalled = response.IsDiskStalled || h.isVerifying()
-	response.VerificationId = h.getSourceVerificationID(request.GroupId)
+	response.VerificationId, response.FragmentlessEpoch = h.getSourceVerificationID(request.GroupId), h.getFragmentlessEpoch(request.GroupId)
 	return response, nil
 }
 

@@ -119,7 +119,9 @@ func (t *erasureTracker) describeUnsweptChunks(state *topology.State) string {
 	if getHoldBound(marks, marks.Version) > 0 {
 		return "the end of a backup"
 	}
-	if slices.ContainsFunc(state.Map.BlobGroups, func(group *topologypb.BlobGroup) bool { return group.MoveEpoch != 0 || len(group.PendingHandoffs) > 0 }) {
+	if slices.ContainsFunc(state.Map.BlobGroups, func(group *topologypb.BlobGroup) bool {
+		return group.MoveEpoch != 0 || len(group.PendingHandoffs)+len(group.Coding.GetSuccessors()) > 0
+	}) {
 		return "the end of the moves of blob groups"
 	}
 	return ""
@@ -130,6 +132,13 @@ func (t *erasureTracker) endCycle(selected *barrier, result cycleResult, state *
 	if selected != nil && selected == t.selectBarrier(state) && result.err == nil && result.difference == "" && len(result.missedHolders) == 0 && result.holdBound == 0 {
 		t.pending, t.passed = nil, selected
 	}
+}
+
+// hasSameFragmentHolders is false if a sweep between the two maps may have missed a node that has received fragments meanwhile.
+func hasSameFragmentHolders(before, after *topology.Map) bool {
+	return !slices.ContainsFunc(after.BlobGroups, func(group *topologypb.BlobGroup) bool {
+		return group.Coding.GetEpoch() != before.FindBlobGroup(group.Id).GetCoding().GetEpoch()
+	})
 }
 
 // describeObstacle returns what the purges above erasedTimeMs wait for.

@@ -174,7 +174,9 @@ func (c *Collector) runCycleIfDue(ctx context.Context) {
 	result := c.runCycle(ctx, state, c.schedule.cycleTimeout)
 	c.mutex.Lock()
 	c.schedule.endCycle(state, result, time.Now())
-	c.schedule.erasures.endCycle(selected, result, c.config.View.GetState())
+	if endState := c.config.View.GetState(); hasSameFragmentHolders(state.Map, endState.Map) {
+		c.schedule.erasures.endCycle(selected, result, endState)
+	}
 	c.mutex.Unlock()
 	if result.err == nil {
 		if c.cycleCount.Inc(); result.maxScannedBytes > maxCheapScanBytes {

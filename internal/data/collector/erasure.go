@@ -72,10 +72,10 @@ func newEraser(config Config) *eraser {
 func (e *eraser) handlePoll(ctx context.Context, request *collectorpb.ErasureRequest) (*collectorpb.ErasureResponse, error) {
 	response := &collectorpb.ErasureResponse{Incarnation: e.incarnation}
 	if request.PurgeTimeMs != 0 {
-		// No sweep reaches the chunks of a group that the node has left.
+		// No sweep reaches the chunks or fragments of a group that the node has left.
 		var report topologypb.NodeReport
 		e.config.Holder.FillReport(&report)
-		response.IsReleased = len(report.SurplusGroups) == 0 && e.config.Replica.HasReleasedPurges(ctx, request.PurgeTimeMs, request.Version)
+		response.IsReleased = len(report.SurplusGroups)+len(report.Coding.GetSurplusSets()) == 0 && e.config.Replica.HasReleasedPurges(ctx, request.PurgeTimeMs, request.Version)
 	}
 	e.mutex.Lock()
 	defer e.mutex.Unlock()

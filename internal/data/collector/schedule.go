@@ -84,7 +84,7 @@ type schedule struct {
 	pins []*topologypb.Pin
 	// heldEpochs are those that the last cycle skipped.
 	heldEpochs topology.EpochSet
-	// keptBytes estimates the garbage that the last cycle may have left because of pins and heldEpochs.
+	// keptBytes estimates the garbage that the last cycle may have left because of pins, holds and heldEpochs.
 	keptBytes int64
 	// minGarbageBytes is the estimate at which hints start a cycle.
 	minGarbageBytes int64
@@ -136,7 +136,7 @@ func (s *schedule) isDue(state *topology.State, now time.Time) bool {
 	if sweepFloor == 0 || now.Before(s.earliest) {
 		return false
 	}
-	return !now.Before(s.latest) || s.erasures.selectBarrier(state) != nil || s.hasEnoughGarbage(state) || getHoldBound(marks, marks.Version) < s.lastResult.holdBound ||
+	return !now.Before(s.latest) || s.erasures.selectBarrier(state) != nil || s.hasEnoughGarbage(state) ||
 		slices.ContainsFunc(s.missedHolders, func(id topology.NodeID) bool { return !state.IsDown(id) })
 }
 
@@ -151,8 +151,11 @@ func (s *schedule) hasEnoughGarbage(state *topology.State) bool {
 		(byteCount >= s.minGarbageBytes || len(state.FullNodes) > 0 || s.erasures.erasedTimeMs < s.erasures.lastPurgeTimeMs)
 }
 
-// isKeptGarbageReleased reports whether one of s.pins or s.heldEpochs has ended.
+// isKeptGarbageReleased reports whether one of s.pins, s.heldEpochs or the holds of the last cycle has ended.
 func (s *schedule) isKeptGarbageReleased(marks *topologypb.Watermarks) bool {
+	if getHoldBound(marks, marks.Version) < s.lastResult.holdBound {
+		return true
+	}
 	return !topology.EpochSet(marks.HeldEpochs).ContainsSet(s.heldEpochs) || slices.ContainsFunc(s.pins, func(previous *topologypb.Pin) bool {
 		keyRange := topology.DecodeRange(previous.Range)
 		return !slices.ContainsFunc(marks.Pins, func(pin *topologypb.Pin) bool {
@@ -164,7 +167,7 @@ func (s *schedule) isKeptGarbageReleased(marks *topologypb.Watermarks) bool {
 // beginCycle consumes the hints that a cycle at state covers. Later hints need another cycle.
 func (s *schedule) beginCycle(state *topology.State) {
 	removals, uploads := s.readFloors.removeThrough(state.Watermarks.ReadFloor), s.leaseFloors.removeThrough(topology.GetSweepFloor(state.Watermarks))
-	if len(s.pins)+len(s.heldEpochs) == 0 || s.isKeptGarbageReleased(state.Watermarks) {
+	if len(s.pins)+len(s.heldEpochs) == 0 && s.lastResult.holdBound == 0 || s.isKeptGarbageReleased(state.Watermarks) {
 		s.keptBytes = 0
 	}
 	s.removalVersion, s.keptBytes = max(s.removalVersion, removals.floor), min(s.keptBytes+removals.byteCount+uploads.byteCount, requiredBytes)

@@ -455,6 +455,81 @@ var defects = []defect{
 		"testing/disktest", "TestCollectionDuringUpload", `no successful (final )?read`,
 	},
 	{
+		"delete_replica_without_nine_fragments",
+		"data/blob/conversion.go", "if err := senders.Wait(); err != nil {", "if _ = senders.Wait(); err != nil {",
+		"data/blob", "TestReplicaStaysUntilAllNine", `replicas were deleted`,
+	},
+	{
+		"delete_replica_beside_wrong_fragment",
+		"data/blob/fragmenthandlers.go", "err != nil || !bytes.Equal(header[:], headers[index]) {", "err != nil || len(header) != len(headers[index]) {",
+		"data/blob", "TestConversionReplacesTheFragment", `beside a wrong fragment`,
+	},
+	{
+		"delete_replica_at_old_epoch",
+		"data/blob/conversion.go", "epoch != group.Epoch {", "epoch == 0 {",
+		"data/blob", "TestNoStubIsStoredAfter", `deleted during a move`,
+	},
+	{
+		"count_stub_of_ended_coding",
+		"data/blob/chunkindex.go", "entry.stub.generation <= x.getDecodedCount(entry.groupID)", "false",
+		"data/blob", "TestStubOfAnEndedCoding", `neither a reachable replica`,
+	},
+	{
+		"replay_stub_over_replica",
+		"data/blob/chunkrecovery.go", "if item.IsStub {", "if false {",
+		"data/blob", "TestReplayPrefersAReplica", `neither a reachable replica`,
+	},
+	{
+		"mix_wrong_fragments",
+		"data/blob/readfragments.go", "fragments := fragmentsByHeader[reply.header]", "reply.header = received[0].header\nfragments := fragmentsByHeader[reply.header]",
+		"data/blob", "TestWrongFragmentsAreNever", `neither a reachable replica|timed out`,
+	},
+	{
+		"drop_fragments_without_handoff",
+		"data/blob/fragmenthandoff.go", "if err := f.handOffSet(ctx, group, set); err != nil {", "if err := ctx.Err(); err != nil {",
+		"data/blob", "TestFormerHolderKeeps", `while the holder is down`,
+	},
+	{
+		"drop_fragments_of_unknown_coding",
+		"data/blob/fragmenthandoff.go", "set.getGeneration() <= group.GetDecodedCount():", "group.GetCoding() == nil:",
+		"data/blob", "TestFormerHolderKeeps", `without the end of their coding`,
+	},
+	{
+		"audit_fragments_against_unverified_members",
+		"data/blob/fragmentrepair.go", "} else if isVerified {", "} else if isVerified || err == nil {",
+		"data/blob", "TestSuccessorIsCopiedOnly", `with unverified members`,
+	},
+	{
+		"audit_ignores_failed_reconstruction",
+		"data/blob/fragmentrepair.go", "verifiedIDs) || a.firstErr != nil {", "verifiedIDs) {",
+		"data/blob", "TestSuccessorIsCopiedOnly", `with five sources`,
+	},
+	{
+		"store_fragment_after_sweep",
+		"data/blob/fragmenthandlers.go", "state.sweepToken.Add(1); return nil", "return nil",
+		"data/blob", "TestSweptChunkDoesNotReturn", `returned as a fragment`,
+	},
+	{
+		"report_stubs_as_decoded",
+		"data/blob/decoding.go", "if stubCount > decoder.lostCount || decoder.firstErr != nil {", "if stubCount > 1<<40 {",
+		"data/blob", "TestStubOfAnEndedCoding", `reported as decoded`,
+	},
+	{
+		"skip_restoring_stubs",
+		"data/blob/fragmentrepair.go", "a.restoreStubs(ctx, a.extraBuckets)", "a.restoreStubs(ctx, nil)",
+		"testing/codingtest", "TestCodedBodiesSurviveAllMembers", `has the copies`,
+	},
+	{
+		"promote_empty_fragment_successor",
+		"cluster/placement/coding.go", "case m.IsUp && hasGroupEpoch(m.Report.Coding.GetCopiedGroups(), set.group.Id, set.group.Coding.Epoch):", "case m.IsUp:",
+		"cluster/placement", "TestHolderStaysUntilItsSuccessor", `replaced before any copy`,
+	},
+	{
+		"remove_sixth_fragment_holder",
+		"cluster/placement/validation.go", "set.dependsOn(retired, set.isCompleteOn)", "set.dependsOn(retired, (*member).isUp)",
+		"cluster/placement", "TestRemovalLeavesSix", `beside 3 incomplete`,
+	},
+	{
 		"trust_spilled_marks",
 		"data/collector/markset.go", "checksum != block.checksum {", "checksum == 0 {",
 		"data/collector", "TestDamagedSpillFile", `damaged marks were served`,

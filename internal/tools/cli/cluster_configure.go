@@ -24,7 +24,15 @@ A setting without a flag stays as it is. The outcome retention is at least 30m.`
 	flags := registerInitFlags(command.Flags())
 	command.Flags().BoolVar(&options.UseDefaultFaultTolerance, "default-fault-tolerance", false, "let the fault tolerance follow the node count again (up to 9 nodes)")
 	command.MarkFlagsMutuallyExclusive("fault-tolerance", "default-fault-tolerance")
+	codingDelay := command.Flags().Duration("coding-delay", 0, "erasure-code large bodies from this age, a `DURATION` such as 1h; experimental (default: off)")
+	disablesCoding := command.Flags().Bool("no-coding", false, "turn erasure coding off, and restore the replicas")
+	command.MarkFlagsMutuallyExclusive("coding-delay", "no-coding")
 	command.PreRunE = func(*cobra.Command, []string) (err error) {
+		if hasDelay := command.Flags().Changed("coding-delay"); hasDelay && *codingDelay < time.Second {
+			return newUsageError("invalid value for --coding-delay: %s is below 1s; --no-coding turns coding off", *codingDelay)
+		} else if hasDelay || *disablesCoding {
+			options.CodingDelay = codingDelay
+		}
 		options.InitOptions, err = flags.buildOptions()
 		return err
 	}
@@ -47,6 +55,9 @@ A setting without a flag stays as it is. The outcome retention is at least 30m.`
 		printDuration("journal-retention", settings.JournalRetentionMs)
 		printDuration("upload-lease", settings.UploadLeaseMs)
 		printDuration("repair-delay", settings.RepairDelayMs)
+		if result.CodingDelayMs != 0 {
+			printDuration("coding-delay", result.CodingDelayMs)
+		}
 		fmt.Fprintf(table, "max-shard-bytes\t%d\nmax-index-partition-objects\t%d\n", settings.MaxShardBytes, settings.MaxIndexPartitionObjects)
 		return table.Flush()
 	})

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"math"
 	"slices"
 	"strings"
 	"text/tabwriter"
@@ -66,6 +67,10 @@ func printStatus(writer io.Writer, status *quire.ClusterStatus, load *quire.Clus
 	fmt.Fprintf(table, "Shards:\t%d (%d degraded)\n", status.ShardCount, status.Repair.DegradedShardCount)
 	fmt.Fprintf(table, "Stripes:\t%d (the largest has %d KiB)\n", status.StripeCount, status.LargestStripeBytes>>10)
 	fmt.Fprintf(table, "Blob groups:\t%d (%d degraded)\n", status.BlobGroupCount, status.Repair.DegradedBlobGroupCount)
+	if coding := status.Coding; coding.BodyBytes > 0 {
+		fmt.Fprintf(table, "Large bodies:\t%d MiB, %d%% erasure-coded, %.2f stored bytes for each byte\n",
+			max(coding.BodyBytes>>20, 1), int(math.Round(100*float64(coding.CodedBytes)/float64(coding.BodyBytes))), float64(coding.StoredBytes)/float64(coding.BodyBytes))
+	}
 	fmt.Fprintf(table, "Index partitions:\t%d\n", status.IndexPartitionCount)
 	fmt.Fprintf(table, "Moves in progress:\t%d\n", status.Repair.MoveCount)
 	if byteCount := status.Repair.RemainingBodyBytes; byteCount > 0 {

@@ -36,6 +36,13 @@ export interface ClusterStatus {
   notices?: string[];
   shard_count?: Uint64;
   blob_group_count?: Uint64;
+  coding?: {
+    delay_ms?: Uint64;
+    body_bytes?: Uint64;
+    coded_bytes?: Uint64;
+    stored_bytes?: Uint64;
+    coded_group_count?: Uint64;
+  };
   repair?: {
     degraded_shard_count?: Uint64;
     degraded_blob_group_count?: Uint64;

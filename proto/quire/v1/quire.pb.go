@@ -3941,7 +3941,8 @@ type GetClusterStatusResponse struct {
 	// One for each restore and forced recovery, oldest first.
 	VersionGaps []*VersionGap `protobuf:"bytes,30,rep,name=version_gaps,json=versionGaps,proto3" json:"version_gaps,omitempty"`
 	// The version of the formats that the nodes write. FinalizeUpgrade raises it.
-	ClusterVersion uint32 `protobuf:"varint,50,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	ClusterVersion uint32        `protobuf:"varint,50,opt,name=cluster_version,json=clusterVersion,proto3" json:"cluster_version,omitempty"`
+	Coding         *CodingStatus `protobuf:"bytes,220,opt,name=coding,proto3" json:"coding,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -4121,6 +4122,13 @@ func (x *GetClusterStatusResponse) GetClusterVersion() uint32 {
 		return x.ClusterVersion
 	}
 	return 0
+}
+
+func (x *GetClusterStatusResponse) GetCoding() *CodingStatus {
+	if x != nil {
+		return x.Coding
+	}
+	return nil
 }
 
 // VersionGap is a jump of the version from last_assigned to end. The cluster refuses the versions above
@@ -4417,6 +4425,93 @@ func (x *RepeatedTime) GetLastVersion() uint64 {
 	return 0
 }
 
+type CodingStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The age from which large bodies are erasure-coded, or 0.
+	DelayMs uint64 `protobuf:"varint,1,opt,name=delay_ms,json=delayMs,proto3" json:"delay_ms,omitempty"`
+	// The bytes of the bodies that are not inline, the erasure-coded part of them, and their replicas and fragments on the running nodes.
+	BodyBytes   uint64 `protobuf:"varint,2,opt,name=body_bytes,json=bodyBytes,proto3" json:"body_bytes,omitempty"`
+	CodedBytes  uint64 `protobuf:"varint,3,opt,name=coded_bytes,json=codedBytes,proto3" json:"coded_bytes,omitempty"`
+	StoredBytes uint64 `protobuf:"varint,4,opt,name=stored_bytes,json=storedBytes,proto3" json:"stored_bytes,omitempty"`
+	// The blob groups with fragments, and those of them that are restoring their replicas.
+	CodedGroupCount    uint64 `protobuf:"varint,5,opt,name=coded_group_count,json=codedGroupCount,proto3" json:"coded_group_count,omitempty"`
+	DecodingGroupCount uint64 `protobuf:"varint,6,opt,name=decoding_group_count,json=decodingGroupCount,proto3" json:"decoding_group_count,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *CodingStatus) Reset() {
+	*x = CodingStatus{}
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[58]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CodingStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CodingStatus) ProtoMessage() {}
+
+func (x *CodingStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[58]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CodingStatus.ProtoReflect.Descriptor instead.
+func (*CodingStatus) Descriptor() ([]byte, []int) {
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{58}
+}
+
+func (x *CodingStatus) GetDelayMs() uint64 {
+	if x != nil {
+		return x.DelayMs
+	}
+	return 0
+}
+
+func (x *CodingStatus) GetBodyBytes() uint64 {
+	if x != nil {
+		return x.BodyBytes
+	}
+	return 0
+}
+
+func (x *CodingStatus) GetCodedBytes() uint64 {
+	if x != nil {
+		return x.CodedBytes
+	}
+	return 0
+}
+
+func (x *CodingStatus) GetStoredBytes() uint64 {
+	if x != nil {
+		return x.StoredBytes
+	}
+	return 0
+}
+
+func (x *CodingStatus) GetCodedGroupCount() uint64 {
+	if x != nil {
+		return x.CodedGroupCount
+	}
+	return 0
+}
+
+func (x *CodingStatus) GetDecodingGroupCount() uint64 {
+	if x != nil {
+		return x.DecodingGroupCount
+	}
+	return 0
+}
+
 type RepairStatus struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Shards and blob groups with fewer usable copies than the target fault tolerance needs.
@@ -4437,7 +4532,7 @@ type RepairStatus struct {
 
 func (x *RepairStatus) Reset() {
 	*x = RepairStatus{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[58]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4449,7 +4544,7 @@ func (x *RepairStatus) String() string {
 func (*RepairStatus) ProtoMessage() {}
 
 func (x *RepairStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[58]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4462,7 +4557,7 @@ func (x *RepairStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairStatus.ProtoReflect.Descriptor instead.
 func (*RepairStatus) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{58}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{59}
 }
 
 func (x *RepairStatus) GetDegradedShardCount() uint64 {
@@ -4557,7 +4652,7 @@ type NodeStatus struct {
 
 func (x *NodeStatus) Reset() {
 	*x = NodeStatus{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[59]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4569,7 +4664,7 @@ func (x *NodeStatus) String() string {
 func (*NodeStatus) ProtoMessage() {}
 
 func (x *NodeStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[59]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4582,7 +4677,7 @@ func (x *NodeStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeStatus.ProtoReflect.Descriptor instead.
 func (*NodeStatus) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{59}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{60}
 }
 
 func (x *NodeStatus) GetId() uint64 {
@@ -4761,14 +4856,16 @@ type ConfigureClusterRequest struct {
 	// Unset fields stay as they are.
 	Settings *ClusterSettings `protobuf:"bytes,3,opt,name=settings,proto3" json:"settings,omitempty"`
 	// See DrainNodeRequest.
-	MapEpoch      uint64 `protobuf:"varint,4,opt,name=map_epoch,json=mapEpoch,proto3" json:"map_epoch,omitempty"`
+	MapEpoch uint64 `protobuf:"varint,4,opt,name=map_epoch,json=mapEpoch,proto3" json:"map_epoch,omitempty"`
+	// The age from which large bodies are erasure-coded. 0 restores their replicas.
+	CodingDelayMs *uint64 `protobuf:"varint,5,opt,name=coding_delay_ms,json=codingDelayMs,proto3,oneof" json:"coding_delay_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ConfigureClusterRequest) Reset() {
 	*x = ConfigureClusterRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[60]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4780,7 +4877,7 @@ func (x *ConfigureClusterRequest) String() string {
 func (*ConfigureClusterRequest) ProtoMessage() {}
 
 func (x *ConfigureClusterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[60]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4793,7 +4890,7 @@ func (x *ConfigureClusterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigureClusterRequest.ProtoReflect.Descriptor instead.
 func (*ConfigureClusterRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{60}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{61}
 }
 
 func (x *ConfigureClusterRequest) GetFaultTolerance() uint32 {
@@ -4824,19 +4921,27 @@ func (x *ConfigureClusterRequest) GetMapEpoch() uint64 {
 	return 0
 }
 
+func (x *ConfigureClusterRequest) GetCodingDelayMs() uint64 {
+	if x != nil && x.CodingDelayMs != nil {
+		return *x.CodingDelayMs
+	}
+	return 0
+}
+
 type ConfigureClusterResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The cluster reports this fault tolerance once the copies for it are made.
 	TargetFaultTolerance uint32           `protobuf:"varint,1,opt,name=target_fault_tolerance,json=targetFaultTolerance,proto3" json:"target_fault_tolerance,omitempty"`
 	Settings             *ClusterSettings `protobuf:"bytes,2,opt,name=settings,proto3" json:"settings,omitempty"`
 	MapEpoch             uint64           `protobuf:"varint,3,opt,name=map_epoch,json=mapEpoch,proto3" json:"map_epoch,omitempty"`
+	CodingDelayMs        uint64           `protobuf:"varint,4,opt,name=coding_delay_ms,json=codingDelayMs,proto3" json:"coding_delay_ms,omitempty"`
 	unknownFields        protoimpl.UnknownFields
 	sizeCache            protoimpl.SizeCache
 }
 
 func (x *ConfigureClusterResponse) Reset() {
 	*x = ConfigureClusterResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[61]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4848,7 +4953,7 @@ func (x *ConfigureClusterResponse) String() string {
 func (*ConfigureClusterResponse) ProtoMessage() {}
 
 func (x *ConfigureClusterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[61]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4861,7 +4966,7 @@ func (x *ConfigureClusterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConfigureClusterResponse.ProtoReflect.Descriptor instead.
 func (*ConfigureClusterResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{61}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{62}
 }
 
 func (x *ConfigureClusterResponse) GetTargetFaultTolerance() uint32 {
@@ -4885,6 +4990,13 @@ func (x *ConfigureClusterResponse) GetMapEpoch() uint64 {
 	return 0
 }
 
+func (x *ConfigureClusterResponse) GetCodingDelayMs() uint64 {
+	if x != nil {
+		return x.CodingDelayMs
+	}
+	return 0
+}
+
 type FinalizeUpgradeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -4893,7 +5005,7 @@ type FinalizeUpgradeRequest struct {
 
 func (x *FinalizeUpgradeRequest) Reset() {
 	*x = FinalizeUpgradeRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[62]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4905,7 +5017,7 @@ func (x *FinalizeUpgradeRequest) String() string {
 func (*FinalizeUpgradeRequest) ProtoMessage() {}
 
 func (x *FinalizeUpgradeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[62]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4918,7 +5030,7 @@ func (x *FinalizeUpgradeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalizeUpgradeRequest.ProtoReflect.Descriptor instead.
 func (*FinalizeUpgradeRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{62}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{63}
 }
 
 type FinalizeUpgradeResponse struct {
@@ -4933,7 +5045,7 @@ type FinalizeUpgradeResponse struct {
 
 func (x *FinalizeUpgradeResponse) Reset() {
 	*x = FinalizeUpgradeResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[63]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4945,7 +5057,7 @@ func (x *FinalizeUpgradeResponse) String() string {
 func (*FinalizeUpgradeResponse) ProtoMessage() {}
 
 func (x *FinalizeUpgradeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[63]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4958,7 +5070,7 @@ func (x *FinalizeUpgradeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinalizeUpgradeResponse.ProtoReflect.Descriptor instead.
 func (*FinalizeUpgradeResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{63}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{64}
 }
 
 func (x *FinalizeUpgradeResponse) GetClusterVersion() uint32 {
@@ -4985,7 +5097,7 @@ type RotateKeyRequest struct {
 
 func (x *RotateKeyRequest) Reset() {
 	*x = RotateKeyRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[64]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4997,7 +5109,7 @@ func (x *RotateKeyRequest) String() string {
 func (*RotateKeyRequest) ProtoMessage() {}
 
 func (x *RotateKeyRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[64]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5010,7 +5122,7 @@ func (x *RotateKeyRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RotateKeyRequest.ProtoReflect.Descriptor instead.
 func (*RotateKeyRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{64}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{65}
 }
 
 func (x *RotateKeyRequest) GetRetire() bool {
@@ -5032,7 +5144,7 @@ type RotateKeyResponse struct {
 
 func (x *RotateKeyResponse) Reset() {
 	*x = RotateKeyResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[65]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[66]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5044,7 +5156,7 @@ func (x *RotateKeyResponse) String() string {
 func (*RotateKeyResponse) ProtoMessage() {}
 
 func (x *RotateKeyResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[65]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[66]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5057,7 +5169,7 @@ func (x *RotateKeyResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RotateKeyResponse.ProtoReflect.Descriptor instead.
 func (*RotateKeyResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{65}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{66}
 }
 
 func (x *RotateKeyResponse) GetPendingNodes() []uint64 {
@@ -5088,7 +5200,7 @@ type DrainNodeRequest struct {
 
 func (x *DrainNodeRequest) Reset() {
 	*x = DrainNodeRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[66]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[67]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5100,7 +5212,7 @@ func (x *DrainNodeRequest) String() string {
 func (*DrainNodeRequest) ProtoMessage() {}
 
 func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[66]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[67]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5113,7 +5225,7 @@ func (x *DrainNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeRequest.ProtoReflect.Descriptor instead.
 func (*DrainNodeRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{66}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{67}
 }
 
 func (x *DrainNodeRequest) GetNodeId() uint64 {
@@ -5145,7 +5257,7 @@ type DrainNodeResponse struct {
 
 func (x *DrainNodeResponse) Reset() {
 	*x = DrainNodeResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[67]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[68]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5157,7 +5269,7 @@ func (x *DrainNodeResponse) String() string {
 func (*DrainNodeResponse) ProtoMessage() {}
 
 func (x *DrainNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[67]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[68]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5170,7 +5282,7 @@ func (x *DrainNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DrainNodeResponse.ProtoReflect.Descriptor instead.
 func (*DrainNodeResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{67}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{68}
 }
 
 type RemoveNodeRequest struct {
@@ -5188,7 +5300,7 @@ type RemoveNodeRequest struct {
 
 func (x *RemoveNodeRequest) Reset() {
 	*x = RemoveNodeRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[68]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[69]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5200,7 +5312,7 @@ func (x *RemoveNodeRequest) String() string {
 func (*RemoveNodeRequest) ProtoMessage() {}
 
 func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[68]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[69]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5213,7 +5325,7 @@ func (x *RemoveNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeRequest.ProtoReflect.Descriptor instead.
 func (*RemoveNodeRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{68}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{69}
 }
 
 func (x *RemoveNodeRequest) GetNodeId() uint64 {
@@ -5252,7 +5364,7 @@ type RemoveNodeResponse struct {
 
 func (x *RemoveNodeResponse) Reset() {
 	*x = RemoveNodeResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[69]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[70]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5264,7 +5376,7 @@ func (x *RemoveNodeResponse) String() string {
 func (*RemoveNodeResponse) ProtoMessage() {}
 
 func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[69]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[70]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5277,7 +5389,7 @@ func (x *RemoveNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveNodeResponse.ProtoReflect.Descriptor instead.
 func (*RemoveNodeResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{69}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{70}
 }
 
 type RecoverClusterRequest struct {
@@ -5293,7 +5405,7 @@ type RecoverClusterRequest struct {
 
 func (x *RecoverClusterRequest) Reset() {
 	*x = RecoverClusterRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[70]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5305,7 +5417,7 @@ func (x *RecoverClusterRequest) String() string {
 func (*RecoverClusterRequest) ProtoMessage() {}
 
 func (x *RecoverClusterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[70]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5318,7 +5430,7 @@ func (x *RecoverClusterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverClusterRequest.ProtoReflect.Descriptor instead.
 func (*RecoverClusterRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{70}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{71}
 }
 
 func (x *RecoverClusterRequest) GetAbandonedVoters() []uint64 {
@@ -5358,7 +5470,7 @@ type RecoverClusterResponse struct {
 
 func (x *RecoverClusterResponse) Reset() {
 	*x = RecoverClusterResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[71]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[72]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5370,7 +5482,7 @@ func (x *RecoverClusterResponse) String() string {
 func (*RecoverClusterResponse) ProtoMessage() {}
 
 func (x *RecoverClusterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[71]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[72]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5383,7 +5495,7 @@ func (x *RecoverClusterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverClusterResponse.ProtoReflect.Descriptor instead.
 func (*RecoverClusterResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{71}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{72}
 }
 
 func (x *RecoverClusterResponse) GetLeader() uint64 {
@@ -5454,7 +5566,7 @@ type ResumeClusterRequest struct {
 
 func (x *ResumeClusterRequest) Reset() {
 	*x = ResumeClusterRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[72]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5466,7 +5578,7 @@ func (x *ResumeClusterRequest) String() string {
 func (*ResumeClusterRequest) ProtoMessage() {}
 
 func (x *ResumeClusterRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[72]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5479,7 +5591,7 @@ func (x *ResumeClusterRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumeClusterRequest.ProtoReflect.Descriptor instead.
 func (*ResumeClusterRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{72}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{73}
 }
 
 func (x *ResumeClusterRequest) GetLostVoters() []uint64 {
@@ -5504,7 +5616,7 @@ type ResumeClusterResponse struct {
 
 func (x *ResumeClusterResponse) Reset() {
 	*x = ResumeClusterResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[73]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5516,7 +5628,7 @@ func (x *ResumeClusterResponse) String() string {
 func (*ResumeClusterResponse) ProtoMessage() {}
 
 func (x *ResumeClusterResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[73]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5529,7 +5641,7 @@ func (x *ResumeClusterResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResumeClusterResponse.ProtoReflect.Descriptor instead.
 func (*ResumeClusterResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{73}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{74}
 }
 
 type VoterStatus struct {
@@ -5546,7 +5658,7 @@ type VoterStatus struct {
 
 func (x *VoterStatus) Reset() {
 	*x = VoterStatus{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[74]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5558,7 +5670,7 @@ func (x *VoterStatus) String() string {
 func (*VoterStatus) ProtoMessage() {}
 
 func (x *VoterStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[74]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5571,7 +5683,7 @@ func (x *VoterStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoterStatus.ProtoReflect.Descriptor instead.
 func (*VoterStatus) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{74}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{75}
 }
 
 func (x *VoterStatus) GetId() uint64 {
@@ -5628,7 +5740,7 @@ type BeginHistoryRequest struct {
 
 func (x *BeginHistoryRequest) Reset() {
 	*x = BeginHistoryRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[75]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5640,7 +5752,7 @@ func (x *BeginHistoryRequest) String() string {
 func (*BeginHistoryRequest) ProtoMessage() {}
 
 func (x *BeginHistoryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[75]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5653,7 +5765,7 @@ func (x *BeginHistoryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginHistoryRequest.ProtoReflect.Descriptor instead.
 func (*BeginHistoryRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{75}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{76}
 }
 
 func (x *BeginHistoryRequest) GetId() uint64 {
@@ -5701,7 +5813,7 @@ type BeginHistoryResponse struct {
 
 func (x *BeginHistoryResponse) Reset() {
 	*x = BeginHistoryResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[76]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[77]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5713,7 +5825,7 @@ func (x *BeginHistoryResponse) String() string {
 func (*BeginHistoryResponse) ProtoMessage() {}
 
 func (x *BeginHistoryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[76]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[77]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5726,7 +5838,7 @@ func (x *BeginHistoryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginHistoryResponse.ProtoReflect.Descriptor instead.
 func (*BeginHistoryResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{76}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{77}
 }
 
 func (x *BeginHistoryResponse) GetVersion() uint64 {
@@ -5750,7 +5862,7 @@ type ExportOutcomesRequest struct {
 
 func (x *ExportOutcomesRequest) Reset() {
 	*x = ExportOutcomesRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[77]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[78]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5762,7 +5874,7 @@ func (x *ExportOutcomesRequest) String() string {
 func (*ExportOutcomesRequest) ProtoMessage() {}
 
 func (x *ExportOutcomesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[77]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[78]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5775,7 +5887,7 @@ func (x *ExportOutcomesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportOutcomesRequest.ProtoReflect.Descriptor instead.
 func (*ExportOutcomesRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{77}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{78}
 }
 
 func (x *ExportOutcomesRequest) GetVersion() uint64 {
@@ -5817,7 +5929,7 @@ type ExportOutcomesResponse struct {
 
 func (x *ExportOutcomesResponse) Reset() {
 	*x = ExportOutcomesResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[78]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[79]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5829,7 +5941,7 @@ func (x *ExportOutcomesResponse) String() string {
 func (*ExportOutcomesResponse) ProtoMessage() {}
 
 func (x *ExportOutcomesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[78]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[79]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5842,7 +5954,7 @@ func (x *ExportOutcomesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportOutcomesResponse.ProtoReflect.Descriptor instead.
 func (*ExportOutcomesResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{78}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{79}
 }
 
 func (x *ExportOutcomesResponse) GetPage() []byte {
@@ -5891,7 +6003,7 @@ type ImportOutcomesRequest struct {
 
 func (x *ImportOutcomesRequest) Reset() {
 	*x = ImportOutcomesRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[79]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[80]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5903,7 +6015,7 @@ func (x *ImportOutcomesRequest) String() string {
 func (*ImportOutcomesRequest) ProtoMessage() {}
 
 func (x *ImportOutcomesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[79]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[80]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5916,7 +6028,7 @@ func (x *ImportOutcomesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportOutcomesRequest.ProtoReflect.Descriptor instead.
 func (*ImportOutcomesRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{79}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{80}
 }
 
 func (x *ImportOutcomesRequest) GetPage() []byte {
@@ -5941,7 +6053,7 @@ type ImportOutcomesResponse struct {
 
 func (x *ImportOutcomesResponse) Reset() {
 	*x = ImportOutcomesResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[80]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[81]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5953,7 +6065,7 @@ func (x *ImportOutcomesResponse) String() string {
 func (*ImportOutcomesResponse) ProtoMessage() {}
 
 func (x *ImportOutcomesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[80]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[81]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5966,7 +6078,7 @@ func (x *ImportOutcomesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportOutcomesResponse.ProtoReflect.Descriptor instead.
 func (*ImportOutcomesResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{80}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{81}
 }
 
 type GetRestoreFenceRequest struct {
@@ -5978,7 +6090,7 @@ type GetRestoreFenceRequest struct {
 
 func (x *GetRestoreFenceRequest) Reset() {
 	*x = GetRestoreFenceRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[81]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[82]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5990,7 +6102,7 @@ func (x *GetRestoreFenceRequest) String() string {
 func (*GetRestoreFenceRequest) ProtoMessage() {}
 
 func (x *GetRestoreFenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[81]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[82]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6003,7 +6115,7 @@ func (x *GetRestoreFenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRestoreFenceRequest.ProtoReflect.Descriptor instead.
 func (*GetRestoreFenceRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{81}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{82}
 }
 
 func (x *GetRestoreFenceRequest) GetPrefix() string {
@@ -6027,7 +6139,7 @@ type GetRestoreFenceResponse struct {
 
 func (x *GetRestoreFenceResponse) Reset() {
 	*x = GetRestoreFenceResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[82]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[83]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6039,7 +6151,7 @@ func (x *GetRestoreFenceResponse) String() string {
 func (*GetRestoreFenceResponse) ProtoMessage() {}
 
 func (x *GetRestoreFenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[82]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[83]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6052,7 +6164,7 @@ func (x *GetRestoreFenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetRestoreFenceResponse.ProtoReflect.Descriptor instead.
 func (*GetRestoreFenceResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{82}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{83}
 }
 
 func (x *GetRestoreFenceResponse) GetSource() string {
@@ -6091,7 +6203,7 @@ type RestoreFence struct {
 
 func (x *RestoreFence) Reset() {
 	*x = RestoreFence{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[83]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[84]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6103,7 +6215,7 @@ func (x *RestoreFence) String() string {
 func (*RestoreFence) ProtoMessage() {}
 
 func (x *RestoreFence) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[83]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[84]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6116,7 +6228,7 @@ func (x *RestoreFence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreFence.ProtoReflect.Descriptor instead.
 func (*RestoreFence) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{83}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{84}
 }
 
 func (x *RestoreFence) GetPrefix() string {
@@ -6166,7 +6278,7 @@ type SetRestoreFenceRequest struct {
 
 func (x *SetRestoreFenceRequest) Reset() {
 	*x = SetRestoreFenceRequest{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[84]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[85]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6178,7 +6290,7 @@ func (x *SetRestoreFenceRequest) String() string {
 func (*SetRestoreFenceRequest) ProtoMessage() {}
 
 func (x *SetRestoreFenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[84]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[85]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6191,7 +6303,7 @@ func (x *SetRestoreFenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRestoreFenceRequest.ProtoReflect.Descriptor instead.
 func (*SetRestoreFenceRequest) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{84}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{85}
 }
 
 func (x *SetRestoreFenceRequest) GetPrefix() string {
@@ -6239,7 +6351,7 @@ type SetRestoreFenceResponse struct {
 
 func (x *SetRestoreFenceResponse) Reset() {
 	*x = SetRestoreFenceResponse{}
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[85]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[86]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -6251,7 +6363,7 @@ func (x *SetRestoreFenceResponse) String() string {
 func (*SetRestoreFenceResponse) ProtoMessage() {}
 
 func (x *SetRestoreFenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_quire_proto_msgTypes[85]
+	mi := &file_proto_quire_v1_quire_proto_msgTypes[86]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -6264,7 +6376,7 @@ func (x *SetRestoreFenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRestoreFenceResponse.ProtoReflect.Descriptor instead.
 func (*SetRestoreFenceResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{85}
+	return file_proto_quire_v1_quire_proto_rawDescGZIP(), []int{86}
 }
 
 func (x *SetRestoreFenceResponse) GetWasActive() bool {
@@ -6604,7 +6716,7 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\ais_down\x18\x04 \x01(\bR\x06isDown\x12\x17\n" +
 	"\ais_slow\x18\n" +
 	" \x01(\bR\x06isSlowJ\x04\b\x05\x10\x06\"\x19\n" +
-	"\x17GetClusterStatusRequest\"\xd1\x06\n" +
+	"\x17GetClusterStatusRequest\"\x82\a\n" +
 	"\x18GetClusterStatusResponse\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12\x18\n" +
@@ -6629,7 +6741,8 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\tmap_epoch\x18\x10 \x01(\x04R\bmapEpoch\x12\x1e\n" +
 	"\vlog_time_ms\x18\x11 \x01(\x04R\tlogTimeMs\x127\n" +
 	"\fversion_gaps\x18\x1e \x03(\v2\x14.quire.v1.VersionGapR\vversionGaps\x12'\n" +
-	"\x0fcluster_version\x182 \x01(\rR\x0eclusterVersion\"}\n" +
+	"\x0fcluster_version\x182 \x01(\rR\x0eclusterVersion\x12/\n" +
+	"\x06coding\x18\xdc\x01 \x01(\v2\x16.quire.v1.CodingStatusR\x06coding\"}\n" +
 	"\n" +
 	"VersionGap\x12\x1f\n" +
 	"\vlast_shared\x18\x01 \x01(\x04R\n" +
@@ -6649,7 +6762,16 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\fRepeatedTime\x12\x19\n" +
 	"\bfirst_ms\x18\x01 \x01(\x04R\afirstMs\x12\x17\n" +
 	"\alast_ms\x18\x02 \x01(\x04R\x06lastMs\x12!\n" +
-	"\flast_version\x18\x03 \x01(\x04R\vlastVersion\"\xf5\x02\n" +
+	"\flast_version\x18\x03 \x01(\x04R\vlastVersion\"\xea\x01\n" +
+	"\fCodingStatus\x12\x19\n" +
+	"\bdelay_ms\x18\x01 \x01(\x04R\adelayMs\x12\x1d\n" +
+	"\n" +
+	"body_bytes\x18\x02 \x01(\x04R\tbodyBytes\x12\x1f\n" +
+	"\vcoded_bytes\x18\x03 \x01(\x04R\n" +
+	"codedBytes\x12!\n" +
+	"\fstored_bytes\x18\x04 \x01(\x04R\vstoredBytes\x12*\n" +
+	"\x11coded_group_count\x18\x05 \x01(\x04R\x0fcodedGroupCount\x120\n" +
+	"\x14decoding_group_count\x18\x06 \x01(\x04R\x12decodingGroupCount\"\xf5\x02\n" +
 	"\fRepairStatus\x120\n" +
 	"\x14degraded_shard_count\x18\x01 \x01(\x04R\x12degradedShardCount\x129\n" +
 	"\x19degraded_blob_group_count\x18\x02 \x01(\x04R\x16degradedBlobGroupCount\x126\n" +
@@ -6688,17 +6810,20 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\x0fcpu_utilization\x18\x15 \x01(\x02R\x0ecpuUtilization\x12&\n" +
 	"\x0fdisk_free_bytes\x18\x16 \x01(\x04R\rdiskFreeBytes\x12(\n" +
 	"\x10disk_total_bytes\x18\x17 \x01(\x04R\x0ediskTotalBytes\x12\x18\n" +
-	"\arelease\x182 \x01(\tR\arelease\"\xee\x01\n" +
+	"\arelease\x182 \x01(\tR\arelease\"\xaf\x02\n" +
 	"\x17ConfigureClusterRequest\x12,\n" +
 	"\x0ffault_tolerance\x18\x01 \x01(\rH\x00R\x0efaultTolerance\x88\x01\x01\x12=\n" +
 	"\x1buse_default_fault_tolerance\x18\x02 \x01(\bR\x18useDefaultFaultTolerance\x125\n" +
 	"\bsettings\x18\x03 \x01(\v2\x19.quire.v1.ClusterSettingsR\bsettings\x12\x1b\n" +
-	"\tmap_epoch\x18\x04 \x01(\x04R\bmapEpochB\x12\n" +
-	"\x10_fault_tolerance\"\xa4\x01\n" +
+	"\tmap_epoch\x18\x04 \x01(\x04R\bmapEpoch\x12+\n" +
+	"\x0fcoding_delay_ms\x18\x05 \x01(\x04H\x01R\rcodingDelayMs\x88\x01\x01B\x12\n" +
+	"\x10_fault_toleranceB\x12\n" +
+	"\x10_coding_delay_ms\"\xcc\x01\n" +
 	"\x18ConfigureClusterResponse\x124\n" +
 	"\x16target_fault_tolerance\x18\x01 \x01(\rR\x14targetFaultTolerance\x125\n" +
 	"\bsettings\x18\x02 \x01(\v2\x19.quire.v1.ClusterSettingsR\bsettings\x12\x1b\n" +
-	"\tmap_epoch\x18\x03 \x01(\x04R\bmapEpoch\"\x18\n" +
+	"\tmap_epoch\x18\x03 \x01(\x04R\bmapEpoch\x12&\n" +
+	"\x0fcoding_delay_ms\x18\x04 \x01(\x04R\rcodingDelayMs\"\x18\n" +
 	"\x16FinalizeUpgradeRequest\"g\n" +
 	"\x17FinalizeUpgradeResponse\x12'\n" +
 	"\x0fcluster_version\x18\x01 \x01(\rR\x0eclusterVersion\x12#\n" +
@@ -6839,7 +6964,7 @@ func file_proto_quire_v1_quire_proto_rawDescGZIP() []byte {
 	return file_proto_quire_v1_quire_proto_rawDescData
 }
 
-var file_proto_quire_v1_quire_proto_msgTypes = make([]protoimpl.MessageInfo, 89)
+var file_proto_quire_v1_quire_proto_msgTypes = make([]protoimpl.MessageInfo, 90)
 var file_proto_quire_v1_quire_proto_goTypes = []any{
 	(*ErrorDetail)(nil),               // 0: quire.v1.ErrorDetail
 	(*KeyRange)(nil),                  // 1: quire.v1.KeyRange
@@ -6899,40 +7024,41 @@ var file_proto_quire_v1_quire_proto_goTypes = []any{
 	(*ListRepeatedTimesResponse)(nil), // 55: quire.v1.ListRepeatedTimesResponse
 	(*SkippedTime)(nil),               // 56: quire.v1.SkippedTime
 	(*RepeatedTime)(nil),              // 57: quire.v1.RepeatedTime
-	(*RepairStatus)(nil),              // 58: quire.v1.RepairStatus
-	(*NodeStatus)(nil),                // 59: quire.v1.NodeStatus
-	(*ConfigureClusterRequest)(nil),   // 60: quire.v1.ConfigureClusterRequest
-	(*ConfigureClusterResponse)(nil),  // 61: quire.v1.ConfigureClusterResponse
-	(*FinalizeUpgradeRequest)(nil),    // 62: quire.v1.FinalizeUpgradeRequest
-	(*FinalizeUpgradeResponse)(nil),   // 63: quire.v1.FinalizeUpgradeResponse
-	(*RotateKeyRequest)(nil),          // 64: quire.v1.RotateKeyRequest
-	(*RotateKeyResponse)(nil),         // 65: quire.v1.RotateKeyResponse
-	(*DrainNodeRequest)(nil),          // 66: quire.v1.DrainNodeRequest
-	(*DrainNodeResponse)(nil),         // 67: quire.v1.DrainNodeResponse
-	(*RemoveNodeRequest)(nil),         // 68: quire.v1.RemoveNodeRequest
-	(*RemoveNodeResponse)(nil),        // 69: quire.v1.RemoveNodeResponse
-	(*RecoverClusterRequest)(nil),     // 70: quire.v1.RecoverClusterRequest
-	(*RecoverClusterResponse)(nil),    // 71: quire.v1.RecoverClusterResponse
-	(*ResumeClusterRequest)(nil),      // 72: quire.v1.ResumeClusterRequest
-	(*ResumeClusterResponse)(nil),     // 73: quire.v1.ResumeClusterResponse
-	(*VoterStatus)(nil),               // 74: quire.v1.VoterStatus
-	(*BeginHistoryRequest)(nil),       // 75: quire.v1.BeginHistoryRequest
-	(*BeginHistoryResponse)(nil),      // 76: quire.v1.BeginHistoryResponse
-	(*ExportOutcomesRequest)(nil),     // 77: quire.v1.ExportOutcomesRequest
-	(*ExportOutcomesResponse)(nil),    // 78: quire.v1.ExportOutcomesResponse
-	(*ImportOutcomesRequest)(nil),     // 79: quire.v1.ImportOutcomesRequest
-	(*ImportOutcomesResponse)(nil),    // 80: quire.v1.ImportOutcomesResponse
-	(*GetRestoreFenceRequest)(nil),    // 81: quire.v1.GetRestoreFenceRequest
-	(*GetRestoreFenceResponse)(nil),   // 82: quire.v1.GetRestoreFenceResponse
-	(*RestoreFence)(nil),              // 83: quire.v1.RestoreFence
-	(*SetRestoreFenceRequest)(nil),    // 84: quire.v1.SetRestoreFenceRequest
-	(*SetRestoreFenceResponse)(nil),   // 85: quire.v1.SetRestoreFenceResponse
-	nil,                               // 86: quire.v1.ObjectInfo.MetadataEntry
-	nil,                               // 87: quire.v1.Put.MetadataEntry
-	nil,                               // 88: quire.v1.Attributes.MetadataEntry
+	(*CodingStatus)(nil),              // 58: quire.v1.CodingStatus
+	(*RepairStatus)(nil),              // 59: quire.v1.RepairStatus
+	(*NodeStatus)(nil),                // 60: quire.v1.NodeStatus
+	(*ConfigureClusterRequest)(nil),   // 61: quire.v1.ConfigureClusterRequest
+	(*ConfigureClusterResponse)(nil),  // 62: quire.v1.ConfigureClusterResponse
+	(*FinalizeUpgradeRequest)(nil),    // 63: quire.v1.FinalizeUpgradeRequest
+	(*FinalizeUpgradeResponse)(nil),   // 64: quire.v1.FinalizeUpgradeResponse
+	(*RotateKeyRequest)(nil),          // 65: quire.v1.RotateKeyRequest
+	(*RotateKeyResponse)(nil),         // 66: quire.v1.RotateKeyResponse
+	(*DrainNodeRequest)(nil),          // 67: quire.v1.DrainNodeRequest
+	(*DrainNodeResponse)(nil),         // 68: quire.v1.DrainNodeResponse
+	(*RemoveNodeRequest)(nil),         // 69: quire.v1.RemoveNodeRequest
+	(*RemoveNodeResponse)(nil),        // 70: quire.v1.RemoveNodeResponse
+	(*RecoverClusterRequest)(nil),     // 71: quire.v1.RecoverClusterRequest
+	(*RecoverClusterResponse)(nil),    // 72: quire.v1.RecoverClusterResponse
+	(*ResumeClusterRequest)(nil),      // 73: quire.v1.ResumeClusterRequest
+	(*ResumeClusterResponse)(nil),     // 74: quire.v1.ResumeClusterResponse
+	(*VoterStatus)(nil),               // 75: quire.v1.VoterStatus
+	(*BeginHistoryRequest)(nil),       // 76: quire.v1.BeginHistoryRequest
+	(*BeginHistoryResponse)(nil),      // 77: quire.v1.BeginHistoryResponse
+	(*ExportOutcomesRequest)(nil),     // 78: quire.v1.ExportOutcomesRequest
+	(*ExportOutcomesResponse)(nil),    // 79: quire.v1.ExportOutcomesResponse
+	(*ImportOutcomesRequest)(nil),     // 80: quire.v1.ImportOutcomesRequest
+	(*ImportOutcomesResponse)(nil),    // 81: quire.v1.ImportOutcomesResponse
+	(*GetRestoreFenceRequest)(nil),    // 82: quire.v1.GetRestoreFenceRequest
+	(*GetRestoreFenceResponse)(nil),   // 83: quire.v1.GetRestoreFenceResponse
+	(*RestoreFence)(nil),              // 84: quire.v1.RestoreFence
+	(*SetRestoreFenceRequest)(nil),    // 85: quire.v1.SetRestoreFenceRequest
+	(*SetRestoreFenceResponse)(nil),   // 86: quire.v1.SetRestoreFenceResponse
+	nil,                               // 87: quire.v1.ObjectInfo.MetadataEntry
+	nil,                               // 88: quire.v1.Put.MetadataEntry
+	nil,                               // 89: quire.v1.Attributes.MetadataEntry
 }
 var file_proto_quire_v1_quire_proto_depIdxs = []int32{
-	86, // 0: quire.v1.ObjectInfo.metadata:type_name -> quire.v1.ObjectInfo.MetadataEntry
+	87, // 0: quire.v1.ObjectInfo.metadata:type_name -> quire.v1.ObjectInfo.MetadataEntry
 	4,  // 1: quire.v1.ReadRequest.gets:type_name -> quire.v1.Get
 	5,  // 2: quire.v1.ReadRequest.lists:type_name -> quire.v1.List
 	7,  // 3: quire.v1.ReadResponse.gets:type_name -> quire.v1.GetResult
@@ -6949,10 +7075,10 @@ var file_proto_quire_v1_quire_proto_depIdxs = []int32{
 	23, // 14: quire.v1.Write.delete:type_name -> quire.v1.Delete
 	24, // 15: quire.v1.Write.move:type_name -> quire.v1.Transfer
 	24, // 16: quire.v1.Write.copy:type_name -> quire.v1.Transfer
-	87, // 17: quire.v1.Put.metadata:type_name -> quire.v1.Put.MetadataEntry
+	88, // 17: quire.v1.Put.metadata:type_name -> quire.v1.Put.MetadataEntry
 	27, // 18: quire.v1.Transfer.attributes:type_name -> quire.v1.Attributes
 	25, // 19: quire.v1.Transfer.past:type_name -> quire.v1.PastSource
-	88, // 20: quire.v1.Attributes.metadata:type_name -> quire.v1.Attributes.MetadataEntry
+	89, // 20: quire.v1.Attributes.metadata:type_name -> quire.v1.Attributes.MetadataEntry
 	28, // 21: quire.v1.CommitResponse.outcome:type_name -> quire.v1.Outcome
 	1,  // 22: quire.v1.CommitResponse.conflict_range:type_name -> quire.v1.KeyRange
 	30, // 23: quire.v1.CommitResponse.contention:type_name -> quire.v1.Contention
@@ -6961,81 +7087,82 @@ var file_proto_quire_v1_quire_proto_depIdxs = []int32{
 	28, // 26: quire.v1.ResolveOutcomeResponse.outcome:type_name -> quire.v1.Outcome
 	46, // 27: quire.v1.InitClusterRequest.settings:type_name -> quire.v1.ClusterSettings
 	50, // 28: quire.v1.GetEndpointsResponse.endpoints:type_name -> quire.v1.Endpoint
-	59, // 29: quire.v1.GetClusterStatusResponse.nodes:type_name -> quire.v1.NodeStatus
-	58, // 30: quire.v1.GetClusterStatusResponse.repair:type_name -> quire.v1.RepairStatus
+	60, // 29: quire.v1.GetClusterStatusResponse.nodes:type_name -> quire.v1.NodeStatus
+	59, // 30: quire.v1.GetClusterStatusResponse.repair:type_name -> quire.v1.RepairStatus
 	46, // 31: quire.v1.GetClusterStatusResponse.settings:type_name -> quire.v1.ClusterSettings
 	53, // 32: quire.v1.GetClusterStatusResponse.version_gaps:type_name -> quire.v1.VersionGap
-	57, // 33: quire.v1.ListRepeatedTimesResponse.times:type_name -> quire.v1.RepeatedTime
-	53, // 34: quire.v1.ListRepeatedTimesResponse.version_gaps:type_name -> quire.v1.VersionGap
-	56, // 35: quire.v1.ListRepeatedTimesResponse.skipped_times:type_name -> quire.v1.SkippedTime
-	46, // 36: quire.v1.ConfigureClusterRequest.settings:type_name -> quire.v1.ClusterSettings
-	46, // 37: quire.v1.ConfigureClusterResponse.settings:type_name -> quire.v1.ClusterSettings
-	74, // 38: quire.v1.RecoverClusterResponse.voters:type_name -> quire.v1.VoterStatus
-	83, // 39: quire.v1.GetRestoreFenceResponse.fences:type_name -> quire.v1.RestoreFence
-	83, // 40: quire.v1.SetRestoreFenceRequest.successors:type_name -> quire.v1.RestoreFence
-	3,  // 41: quire.v1.StoreService.Read:input_type -> quire.v1.ReadRequest
-	10, // 42: quire.v1.StoreService.ReadBody:input_type -> quire.v1.ReadBodyRequest
-	12, // 43: quire.v1.StoreService.UploadPart:input_type -> quire.v1.UploadPartRequest
-	14, // 44: quire.v1.StoreService.FinishUpload:input_type -> quire.v1.FinishUploadRequest
-	16, // 45: quire.v1.StoreService.RenewUpload:input_type -> quire.v1.RenewUploadRequest
-	18, // 46: quire.v1.StoreService.Commit:input_type -> quire.v1.CommitRequest
-	31, // 47: quire.v1.StoreService.TakeTurn:input_type -> quire.v1.TakeTurnRequest
-	35, // 48: quire.v1.StoreService.EndTurn:input_type -> quire.v1.EndTurnRequest
-	33, // 49: quire.v1.StoreService.ConfirmSnapshot:input_type -> quire.v1.ConfirmSnapshotRequest
-	37, // 50: quire.v1.StoreService.GetOutcome:input_type -> quire.v1.GetOutcomeRequest
-	39, // 51: quire.v1.StoreService.ResolveOutcome:input_type -> quire.v1.ResolveOutcomeRequest
-	41, // 52: quire.v1.StoreService.PinSnapshot:input_type -> quire.v1.PinSnapshotRequest
-	43, // 53: quire.v1.StoreService.UnpinSnapshot:input_type -> quire.v1.UnpinSnapshotRequest
-	45, // 54: quire.v1.ClusterService.InitCluster:input_type -> quire.v1.InitClusterRequest
-	48, // 55: quire.v1.ClusterService.GetEndpoints:input_type -> quire.v1.GetEndpointsRequest
-	51, // 56: quire.v1.ClusterService.GetClusterStatus:input_type -> quire.v1.GetClusterStatusRequest
-	60, // 57: quire.v1.ClusterService.ConfigureCluster:input_type -> quire.v1.ConfigureClusterRequest
-	62, // 58: quire.v1.ClusterService.FinalizeUpgrade:input_type -> quire.v1.FinalizeUpgradeRequest
-	64, // 59: quire.v1.ClusterService.RotateKey:input_type -> quire.v1.RotateKeyRequest
-	66, // 60: quire.v1.ClusterService.DrainNode:input_type -> quire.v1.DrainNodeRequest
-	68, // 61: quire.v1.ClusterService.RemoveNode:input_type -> quire.v1.RemoveNodeRequest
-	70, // 62: quire.v1.ClusterService.RecoverCluster:input_type -> quire.v1.RecoverClusterRequest
-	72, // 63: quire.v1.ClusterService.ResumeCluster:input_type -> quire.v1.ResumeClusterRequest
-	75, // 64: quire.v1.ClusterService.BeginHistory:input_type -> quire.v1.BeginHistoryRequest
-	77, // 65: quire.v1.ClusterService.ExportOutcomes:input_type -> quire.v1.ExportOutcomesRequest
-	79, // 66: quire.v1.ClusterService.ImportOutcomes:input_type -> quire.v1.ImportOutcomesRequest
-	54, // 67: quire.v1.ClusterService.ListRepeatedTimes:input_type -> quire.v1.ListRepeatedTimesRequest
-	84, // 68: quire.v1.ClusterService.SetRestoreFence:input_type -> quire.v1.SetRestoreFenceRequest
-	81, // 69: quire.v1.ClusterService.GetRestoreFence:input_type -> quire.v1.GetRestoreFenceRequest
-	6,  // 70: quire.v1.StoreService.Read:output_type -> quire.v1.ReadResponse
-	11, // 71: quire.v1.StoreService.ReadBody:output_type -> quire.v1.ReadBodyResponse
-	13, // 72: quire.v1.StoreService.UploadPart:output_type -> quire.v1.UploadPartResponse
-	15, // 73: quire.v1.StoreService.FinishUpload:output_type -> quire.v1.FinishUploadResponse
-	17, // 74: quire.v1.StoreService.RenewUpload:output_type -> quire.v1.RenewUploadResponse
-	29, // 75: quire.v1.StoreService.Commit:output_type -> quire.v1.CommitResponse
-	32, // 76: quire.v1.StoreService.TakeTurn:output_type -> quire.v1.TakeTurnResponse
-	36, // 77: quire.v1.StoreService.EndTurn:output_type -> quire.v1.EndTurnResponse
-	34, // 78: quire.v1.StoreService.ConfirmSnapshot:output_type -> quire.v1.ConfirmSnapshotResponse
-	38, // 79: quire.v1.StoreService.GetOutcome:output_type -> quire.v1.GetOutcomeResponse
-	40, // 80: quire.v1.StoreService.ResolveOutcome:output_type -> quire.v1.ResolveOutcomeResponse
-	42, // 81: quire.v1.StoreService.PinSnapshot:output_type -> quire.v1.PinSnapshotResponse
-	44, // 82: quire.v1.StoreService.UnpinSnapshot:output_type -> quire.v1.UnpinSnapshotResponse
-	47, // 83: quire.v1.ClusterService.InitCluster:output_type -> quire.v1.InitClusterResponse
-	49, // 84: quire.v1.ClusterService.GetEndpoints:output_type -> quire.v1.GetEndpointsResponse
-	52, // 85: quire.v1.ClusterService.GetClusterStatus:output_type -> quire.v1.GetClusterStatusResponse
-	61, // 86: quire.v1.ClusterService.ConfigureCluster:output_type -> quire.v1.ConfigureClusterResponse
-	63, // 87: quire.v1.ClusterService.FinalizeUpgrade:output_type -> quire.v1.FinalizeUpgradeResponse
-	65, // 88: quire.v1.ClusterService.RotateKey:output_type -> quire.v1.RotateKeyResponse
-	67, // 89: quire.v1.ClusterService.DrainNode:output_type -> quire.v1.DrainNodeResponse
-	69, // 90: quire.v1.ClusterService.RemoveNode:output_type -> quire.v1.RemoveNodeResponse
-	71, // 91: quire.v1.ClusterService.RecoverCluster:output_type -> quire.v1.RecoverClusterResponse
-	73, // 92: quire.v1.ClusterService.ResumeCluster:output_type -> quire.v1.ResumeClusterResponse
-	76, // 93: quire.v1.ClusterService.BeginHistory:output_type -> quire.v1.BeginHistoryResponse
-	78, // 94: quire.v1.ClusterService.ExportOutcomes:output_type -> quire.v1.ExportOutcomesResponse
-	80, // 95: quire.v1.ClusterService.ImportOutcomes:output_type -> quire.v1.ImportOutcomesResponse
-	55, // 96: quire.v1.ClusterService.ListRepeatedTimes:output_type -> quire.v1.ListRepeatedTimesResponse
-	85, // 97: quire.v1.ClusterService.SetRestoreFence:output_type -> quire.v1.SetRestoreFenceResponse
-	82, // 98: quire.v1.ClusterService.GetRestoreFence:output_type -> quire.v1.GetRestoreFenceResponse
-	70, // [70:99] is the sub-list for method output_type
-	41, // [41:70] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	58, // 33: quire.v1.GetClusterStatusResponse.coding:type_name -> quire.v1.CodingStatus
+	57, // 34: quire.v1.ListRepeatedTimesResponse.times:type_name -> quire.v1.RepeatedTime
+	53, // 35: quire.v1.ListRepeatedTimesResponse.version_gaps:type_name -> quire.v1.VersionGap
+	56, // 36: quire.v1.ListRepeatedTimesResponse.skipped_times:type_name -> quire.v1.SkippedTime
+	46, // 37: quire.v1.ConfigureClusterRequest.settings:type_name -> quire.v1.ClusterSettings
+	46, // 38: quire.v1.ConfigureClusterResponse.settings:type_name -> quire.v1.ClusterSettings
+	75, // 39: quire.v1.RecoverClusterResponse.voters:type_name -> quire.v1.VoterStatus
+	84, // 40: quire.v1.GetRestoreFenceResponse.fences:type_name -> quire.v1.RestoreFence
+	84, // 41: quire.v1.SetRestoreFenceRequest.successors:type_name -> quire.v1.RestoreFence
+	3,  // 42: quire.v1.StoreService.Read:input_type -> quire.v1.ReadRequest
+	10, // 43: quire.v1.StoreService.ReadBody:input_type -> quire.v1.ReadBodyRequest
+	12, // 44: quire.v1.StoreService.UploadPart:input_type -> quire.v1.UploadPartRequest
+	14, // 45: quire.v1.StoreService.FinishUpload:input_type -> quire.v1.FinishUploadRequest
+	16, // 46: quire.v1.StoreService.RenewUpload:input_type -> quire.v1.RenewUploadRequest
+	18, // 47: quire.v1.StoreService.Commit:input_type -> quire.v1.CommitRequest
+	31, // 48: quire.v1.StoreService.TakeTurn:input_type -> quire.v1.TakeTurnRequest
+	35, // 49: quire.v1.StoreService.EndTurn:input_type -> quire.v1.EndTurnRequest
+	33, // 50: quire.v1.StoreService.ConfirmSnapshot:input_type -> quire.v1.ConfirmSnapshotRequest
+	37, // 51: quire.v1.StoreService.GetOutcome:input_type -> quire.v1.GetOutcomeRequest
+	39, // 52: quire.v1.StoreService.ResolveOutcome:input_type -> quire.v1.ResolveOutcomeRequest
+	41, // 53: quire.v1.StoreService.PinSnapshot:input_type -> quire.v1.PinSnapshotRequest
+	43, // 54: quire.v1.StoreService.UnpinSnapshot:input_type -> quire.v1.UnpinSnapshotRequest
+	45, // 55: quire.v1.ClusterService.InitCluster:input_type -> quire.v1.InitClusterRequest
+	48, // 56: quire.v1.ClusterService.GetEndpoints:input_type -> quire.v1.GetEndpointsRequest
+	51, // 57: quire.v1.ClusterService.GetClusterStatus:input_type -> quire.v1.GetClusterStatusRequest
+	61, // 58: quire.v1.ClusterService.ConfigureCluster:input_type -> quire.v1.ConfigureClusterRequest
+	63, // 59: quire.v1.ClusterService.FinalizeUpgrade:input_type -> quire.v1.FinalizeUpgradeRequest
+	65, // 60: quire.v1.ClusterService.RotateKey:input_type -> quire.v1.RotateKeyRequest
+	67, // 61: quire.v1.ClusterService.DrainNode:input_type -> quire.v1.DrainNodeRequest
+	69, // 62: quire.v1.ClusterService.RemoveNode:input_type -> quire.v1.RemoveNodeRequest
+	71, // 63: quire.v1.ClusterService.RecoverCluster:input_type -> quire.v1.RecoverClusterRequest
+	73, // 64: quire.v1.ClusterService.ResumeCluster:input_type -> quire.v1.ResumeClusterRequest
+	76, // 65: quire.v1.ClusterService.BeginHistory:input_type -> quire.v1.BeginHistoryRequest
+	78, // 66: quire.v1.ClusterService.ExportOutcomes:input_type -> quire.v1.ExportOutcomesRequest
+	80, // 67: quire.v1.ClusterService.ImportOutcomes:input_type -> quire.v1.ImportOutcomesRequest
+	54, // 68: quire.v1.ClusterService.ListRepeatedTimes:input_type -> quire.v1.ListRepeatedTimesRequest
+	85, // 69: quire.v1.ClusterService.SetRestoreFence:input_type -> quire.v1.SetRestoreFenceRequest
+	82, // 70: quire.v1.ClusterService.GetRestoreFence:input_type -> quire.v1.GetRestoreFenceRequest
+	6,  // 71: quire.v1.StoreService.Read:output_type -> quire.v1.ReadResponse
+	11, // 72: quire.v1.StoreService.ReadBody:output_type -> quire.v1.ReadBodyResponse
+	13, // 73: quire.v1.StoreService.UploadPart:output_type -> quire.v1.UploadPartResponse
+	15, // 74: quire.v1.StoreService.FinishUpload:output_type -> quire.v1.FinishUploadResponse
+	17, // 75: quire.v1.StoreService.RenewUpload:output_type -> quire.v1.RenewUploadResponse
+	29, // 76: quire.v1.StoreService.Commit:output_type -> quire.v1.CommitResponse
+	32, // 77: quire.v1.StoreService.TakeTurn:output_type -> quire.v1.TakeTurnResponse
+	36, // 78: quire.v1.StoreService.EndTurn:output_type -> quire.v1.EndTurnResponse
+	34, // 79: quire.v1.StoreService.ConfirmSnapshot:output_type -> quire.v1.ConfirmSnapshotResponse
+	38, // 80: quire.v1.StoreService.GetOutcome:output_type -> quire.v1.GetOutcomeResponse
+	40, // 81: quire.v1.StoreService.ResolveOutcome:output_type -> quire.v1.ResolveOutcomeResponse
+	42, // 82: quire.v1.StoreService.PinSnapshot:output_type -> quire.v1.PinSnapshotResponse
+	44, // 83: quire.v1.StoreService.UnpinSnapshot:output_type -> quire.v1.UnpinSnapshotResponse
+	47, // 84: quire.v1.ClusterService.InitCluster:output_type -> quire.v1.InitClusterResponse
+	49, // 85: quire.v1.ClusterService.GetEndpoints:output_type -> quire.v1.GetEndpointsResponse
+	52, // 86: quire.v1.ClusterService.GetClusterStatus:output_type -> quire.v1.GetClusterStatusResponse
+	62, // 87: quire.v1.ClusterService.ConfigureCluster:output_type -> quire.v1.ConfigureClusterResponse
+	64, // 88: quire.v1.ClusterService.FinalizeUpgrade:output_type -> quire.v1.FinalizeUpgradeResponse
+	66, // 89: quire.v1.ClusterService.RotateKey:output_type -> quire.v1.RotateKeyResponse
+	68, // 90: quire.v1.ClusterService.DrainNode:output_type -> quire.v1.DrainNodeResponse
+	70, // 91: quire.v1.ClusterService.RemoveNode:output_type -> quire.v1.RemoveNodeResponse
+	72, // 92: quire.v1.ClusterService.RecoverCluster:output_type -> quire.v1.RecoverClusterResponse
+	74, // 93: quire.v1.ClusterService.ResumeCluster:output_type -> quire.v1.ResumeClusterResponse
+	77, // 94: quire.v1.ClusterService.BeginHistory:output_type -> quire.v1.BeginHistoryResponse
+	79, // 95: quire.v1.ClusterService.ExportOutcomes:output_type -> quire.v1.ExportOutcomesResponse
+	81, // 96: quire.v1.ClusterService.ImportOutcomes:output_type -> quire.v1.ImportOutcomesResponse
+	55, // 97: quire.v1.ClusterService.ListRepeatedTimes:output_type -> quire.v1.ListRepeatedTimesResponse
+	86, // 98: quire.v1.ClusterService.SetRestoreFence:output_type -> quire.v1.SetRestoreFenceResponse
+	83, // 99: quire.v1.ClusterService.GetRestoreFence:output_type -> quire.v1.GetRestoreFenceResponse
+	71, // [71:100] is the sub-list for method output_type
+	42, // [42:71] is the sub-list for method input_type
+	42, // [42:42] is the sub-list for extension type_name
+	42, // [42:42] is the sub-list for extension extendee
+	0,  // [0:42] is the sub-list for field type_name
 }
 
 func init() { file_proto_quire_v1_quire_proto_init() }
@@ -7057,14 +7184,14 @@ func file_proto_quire_v1_quire_proto_init() {
 		(*Write_Copy)(nil),
 	}
 	file_proto_quire_v1_quire_proto_msgTypes[45].OneofWrappers = []any{}
-	file_proto_quire_v1_quire_proto_msgTypes[60].OneofWrappers = []any{}
+	file_proto_quire_v1_quire_proto_msgTypes[61].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_quire_v1_quire_proto_rawDesc), len(file_proto_quire_v1_quire_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   89,
+			NumMessages:   90,
 			NumExtensions: 0,
 			NumServices:   2,
 		},

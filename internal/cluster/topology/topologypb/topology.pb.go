@@ -266,8 +266,10 @@ type ClusterMap struct {
 	KeyPolicyEpoch uint64   `protobuf:"varint,155,opt,name=key_policy_epoch,json=keyPolicyEpoch,proto3" json:"key_policy_epoch,omitempty"`
 	// The tokens that were created below this revision are suspended, because the members have run without their cluster key.
 	KeySuspensionEndRevision uint64 `protobuf:"varint,156,opt,name=key_suspension_end_revision,json=keySuspensionEndRevision,proto3" json:"key_suspension_end_revision,omitempty"`
-	unknownFields            protoimpl.UnknownFields
-	sizeCache                protoimpl.SizeCache
+	// The age from which large chunks are erasure-coded, or 0. It requires cluster version 7.
+	CodingDelayMs uint64 `protobuf:"varint,220,opt,name=coding_delay_ms,json=codingDelayMs,proto3" json:"coding_delay_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ClusterMap) Reset() {
@@ -562,6 +564,13 @@ func (x *ClusterMap) GetKeyPolicyEpoch() uint64 {
 func (x *ClusterMap) GetKeySuspensionEndRevision() uint64 {
 	if x != nil {
 		return x.KeySuspensionEndRevision
+	}
+	return 0
+}
+
+func (x *ClusterMap) GetCodingDelayMs() uint64 {
+	if x != nil {
+		return x.CodingDelayMs
 	}
 	return 0
 }
@@ -2125,8 +2134,12 @@ type BlobGroup struct {
 	HandoffVersion    uint64 `protobuf:"varint,21,opt,name=handoff_version,json=handoffVersion,proto3" json:"handoff_version,omitempty"`
 	// A gateway commits a new chunk of a lease epoch below this one only after a member has confirmed its copy.
 	CheckedLeaseEpoch uint64 `protobuf:"varint,22,opt,name=checked_lease_epoch,json=checkedLeaseEpoch,proto3" json:"checked_lease_epoch,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Set while chunks of the group may exist only as fragments. Each change raises epoch.
+	Coding *GroupCoding `protobuf:"bytes,50,opt,name=coding,proto3" json:"coding,omitempty"`
+	// The number of codings that have ended. Fragments and stubs have this plus 1 as their generation, and are garbage once it reaches that.
+	DecodedCount  uint32 `protobuf:"varint,51,opt,name=decoded_count,json=decodedCount,proto3" json:"decoded_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BlobGroup) Reset() {
@@ -2271,6 +2284,251 @@ func (x *BlobGroup) GetCheckedLeaseEpoch() uint64 {
 	return 0
 }
 
+func (x *BlobGroup) GetCoding() *GroupCoding {
+	if x != nil {
+		return x.Coding
+	}
+	return nil
+}
+
+func (x *BlobGroup) GetDecodedCount() uint32 {
+	if x != nil {
+		return x.DecodedCount
+	}
+	return 0
+}
+
+type GroupCoding struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The epoch of the group at the last change of this message.
+	Epoch uint64 `protobuf:"varint,1,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	// The node for each fragment index. It may have left the cluster, and is 0 if there has never been one.
+	Holders []uint64 `protobuf:"varint,2,rep,packed,name=holders,proto3" json:"holders,omitempty"`
+	// Empty, or for each index the node that is about to replace its holder, or 0.
+	Successors []uint64 `protobuf:"varint,3,rep,packed,name=successors,proto3" json:"successors,omitempty"`
+	// The members are restoring their replicas.
+	IsDecoding    bool `protobuf:"varint,4,opt,name=is_decoding,json=isDecoding,proto3" json:"is_decoding,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GroupCoding) Reset() {
+	*x = GroupCoding{}
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GroupCoding) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GroupCoding) ProtoMessage() {}
+
+func (x *GroupCoding) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GroupCoding.ProtoReflect.Descriptor instead.
+func (*GroupCoding) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *GroupCoding) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *GroupCoding) GetHolders() []uint64 {
+	if x != nil {
+		return x.Holders
+	}
+	return nil
+}
+
+func (x *GroupCoding) GetSuccessors() []uint64 {
+	if x != nil {
+		return x.Successors
+	}
+	return nil
+}
+
+func (x *GroupCoding) GetIsDecoding() bool {
+	if x != nil {
+		return x.IsDecoding
+	}
+	return false
+}
+
+// FragmentSet names the fragments with one index of a group's chunks.
+type FragmentSet struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	GroupId       uint64                 `protobuf:"varint,1,opt,name=group_id,json=groupId,proto3" json:"group_id,omitempty"`
+	Generation    uint32                 `protobuf:"varint,2,opt,name=generation,proto3" json:"generation,omitempty"`
+	Index         uint32                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FragmentSet) Reset() {
+	*x = FragmentSet{}
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FragmentSet) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FragmentSet) ProtoMessage() {}
+
+func (x *FragmentSet) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FragmentSet.ProtoReflect.Descriptor instead.
+func (*FragmentSet) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *FragmentSet) GetGroupId() uint64 {
+	if x != nil {
+		return x.GroupId
+	}
+	return 0
+}
+
+func (x *FragmentSet) GetGeneration() uint32 {
+	if x != nil {
+		return x.Generation
+	}
+	return 0
+}
+
+func (x *FragmentSet) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+type CodingReport struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Groups in which the node holds fragments, and has no proof that it has all of them.
+	IncompleteGroups []uint64 `protobuf:"varint,1,rep,packed,name=incomplete_groups,json=incompleteGroups,proto3" json:"incomplete_groups,omitempty"`
+	// Groups in which the node is a successor and has all fragments, with the epoch of the coding.
+	CopiedGroups []*GroupEpoch `protobuf:"bytes,2,rep,name=copied_groups,json=copiedGroups,proto3" json:"copied_groups,omitempty"`
+	// Decoding groups in which the node is a verified member without a stub, with the group's epoch.
+	DecodedGroups []*GroupEpoch `protobuf:"bytes,3,rep,name=decoded_groups,json=decodedGroups,proto3" json:"decoded_groups,omitempty"`
+	// The sets of which the node has fragments, although it is neither their holder nor its successor.
+	SurplusSets []*FragmentSet `protobuf:"bytes,4,rep,name=surplus_sets,json=surplusSets,proto3" json:"surplus_sets,omitempty"`
+	// The sizes of the chunks of which the node has stubs, by group.
+	CodedGroupBytes map[uint64]uint64 `protobuf:"bytes,5,rep,name=coded_group_bytes,json=codedGroupBytes,proto3" json:"coded_group_bytes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	FragmentBytes   uint64            `protobuf:"varint,6,opt,name=fragment_bytes,json=fragmentBytes,proto3" json:"fragment_bytes,omitempty"`
+	// Decoding or sealed groups in which the node holds fragments that no chunk needs, with the group's epoch.
+	ReleasedGroups []*GroupEpoch `protobuf:"bytes,7,rep,name=released_groups,json=releasedGroups,proto3" json:"released_groups,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *CodingReport) Reset() {
+	*x = CodingReport{}
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CodingReport) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CodingReport) ProtoMessage() {}
+
+func (x *CodingReport) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CodingReport.ProtoReflect.Descriptor instead.
+func (*CodingReport) Descriptor() ([]byte, []int) {
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *CodingReport) GetIncompleteGroups() []uint64 {
+	if x != nil {
+		return x.IncompleteGroups
+	}
+	return nil
+}
+
+func (x *CodingReport) GetCopiedGroups() []*GroupEpoch {
+	if x != nil {
+		return x.CopiedGroups
+	}
+	return nil
+}
+
+func (x *CodingReport) GetDecodedGroups() []*GroupEpoch {
+	if x != nil {
+		return x.DecodedGroups
+	}
+	return nil
+}
+
+func (x *CodingReport) GetSurplusSets() []*FragmentSet {
+	if x != nil {
+		return x.SurplusSets
+	}
+	return nil
+}
+
+func (x *CodingReport) GetCodedGroupBytes() map[uint64]uint64 {
+	if x != nil {
+		return x.CodedGroupBytes
+	}
+	return nil
+}
+
+func (x *CodingReport) GetFragmentBytes() uint64 {
+	if x != nil {
+		return x.FragmentBytes
+	}
+	return 0
+}
+
+func (x *CodingReport) GetReleasedGroups() []*GroupEpoch {
+	if x != nil {
+		return x.ReleasedGroups
+	}
+	return nil
+}
+
 // UploadCheck orders a rise of BlobGroup.checked_lease_epoch against the commits of gateways with an older map.
 type UploadCheck struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -2283,7 +2541,7 @@ type UploadCheck struct {
 
 func (x *UploadCheck) Reset() {
 	*x = UploadCheck{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[20]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2295,7 +2553,7 @@ func (x *UploadCheck) String() string {
 func (*UploadCheck) ProtoMessage() {}
 
 func (x *UploadCheck) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[20]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2308,7 +2566,7 @@ func (x *UploadCheck) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UploadCheck.ProtoReflect.Descriptor instead.
 func (*UploadCheck) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{20}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *UploadCheck) GetLeaseEpoch() uint64 {
@@ -2346,7 +2604,7 @@ type IndexPartition struct {
 
 func (x *IndexPartition) Reset() {
 	*x = IndexPartition{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[21]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2358,7 +2616,7 @@ func (x *IndexPartition) String() string {
 func (*IndexPartition) ProtoMessage() {}
 
 func (x *IndexPartition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[21]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2371,7 +2629,7 @@ func (x *IndexPartition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexPartition.ProtoReflect.Descriptor instead.
 func (*IndexPartition) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{21}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *IndexPartition) GetId() uint64 {
@@ -2440,7 +2698,7 @@ type Pin struct {
 
 func (x *Pin) Reset() {
 	*x = Pin{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[22]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2452,7 +2710,7 @@ func (x *Pin) String() string {
 func (*Pin) ProtoMessage() {}
 
 func (x *Pin) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[22]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2465,7 +2723,7 @@ func (x *Pin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pin.ProtoReflect.Descriptor instead.
 func (*Pin) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{22}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *Pin) GetId() string {
@@ -2563,7 +2821,7 @@ type Watermarks struct {
 
 func (x *Watermarks) Reset() {
 	*x = Watermarks{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[23]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2575,7 +2833,7 @@ func (x *Watermarks) String() string {
 func (*Watermarks) ProtoMessage() {}
 
 func (x *Watermarks) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[23]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2588,7 +2846,7 @@ func (x *Watermarks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Watermarks.ProtoReflect.Descriptor instead.
 func (*Watermarks) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{23}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *Watermarks) GetLogIndex() uint64 {
@@ -2766,7 +3024,7 @@ type TimeJump struct {
 
 func (x *TimeJump) Reset() {
 	*x = TimeJump{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[24]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2778,7 +3036,7 @@ func (x *TimeJump) String() string {
 func (*TimeJump) ProtoMessage() {}
 
 func (x *TimeJump) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[24]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2791,7 +3049,7 @@ func (x *TimeJump) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TimeJump.ProtoReflect.Descriptor instead.
 func (*TimeJump) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{24}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *TimeJump) GetEndMs() uint64 {
@@ -2829,7 +3087,7 @@ type CommitPosition struct {
 
 func (x *CommitPosition) Reset() {
 	*x = CommitPosition{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[25]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2841,7 +3099,7 @@ func (x *CommitPosition) String() string {
 func (*CommitPosition) ProtoMessage() {}
 
 func (x *CommitPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[25]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2854,7 +3112,7 @@ func (x *CommitPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CommitPosition.ProtoReflect.Descriptor instead.
 func (*CommitPosition) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{25}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *CommitPosition) GetVersion() uint64 {
@@ -2974,6 +3232,8 @@ type NodeReport struct {
 	GroupBytes map[uint64]uint64 `protobuf:"bytes,180,rep,name=group_bytes,json=groupBytes,proto3" json:"group_bytes,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	// The node has not verified its chunk index since it opened it, so group_bytes is empty.
 	IsVerifyingChunks bool `protobuf:"varint,181,opt,name=is_verifying_chunks,json=isVerifyingChunks,proto3" json:"is_verifying_chunks,omitempty"`
+	// Absent if it is empty.
+	Coding *CodingReport `protobuf:"bytes,220,opt,name=coding,proto3" json:"coding,omitempty"`
 	// The advertised addresses of the nodes in --join. Only a node with needs_seed reports them.
 	Seeds []string `protobuf:"bytes,97,rep,name=seeds,proto3" json:"seeds,omitempty"`
 	// The advertised addresses for Identity.unused_seeds. An old image of the node may not wait for them.
@@ -2992,7 +3252,7 @@ type NodeReport struct {
 
 func (x *NodeReport) Reset() {
 	*x = NodeReport{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[26]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3004,7 +3264,7 @@ func (x *NodeReport) String() string {
 func (*NodeReport) ProtoMessage() {}
 
 func (x *NodeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[26]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3017,7 +3277,7 @@ func (x *NodeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeReport.ProtoReflect.Descriptor instead.
 func (*NodeReport) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{26}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *NodeReport) GetNodeId() uint64 {
@@ -3363,6 +3623,13 @@ func (x *NodeReport) GetIsVerifyingChunks() bool {
 	return false
 }
 
+func (x *NodeReport) GetCoding() *CodingReport {
+	if x != nil {
+		return x.Coding
+	}
+	return nil
+}
+
 func (x *NodeReport) GetSeeds() []string {
 	if x != nil {
 		return x.Seeds
@@ -3424,7 +3691,7 @@ type NodeSignals struct {
 
 func (x *NodeSignals) Reset() {
 	*x = NodeSignals{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[27]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3436,7 +3703,7 @@ func (x *NodeSignals) String() string {
 func (*NodeSignals) ProtoMessage() {}
 
 func (x *NodeSignals) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[27]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3449,7 +3716,7 @@ func (x *NodeSignals) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeSignals.ProtoReflect.Descriptor instead.
 func (*NodeSignals) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{27}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *NodeSignals) GetRoundTrips() []*RoundTrip {
@@ -3497,7 +3764,7 @@ type RoundTrip struct {
 
 func (x *RoundTrip) Reset() {
 	*x = RoundTrip{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[28]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3509,7 +3776,7 @@ func (x *RoundTrip) String() string {
 func (*RoundTrip) ProtoMessage() {}
 
 func (x *RoundTrip) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[28]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3522,7 +3789,7 @@ func (x *RoundTrip) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoundTrip.ProtoReflect.Descriptor instead.
 func (*RoundTrip) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{28}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *RoundTrip) GetVoterId() uint64 {
@@ -3569,7 +3836,7 @@ type IndexPartitionReport struct {
 
 func (x *IndexPartitionReport) Reset() {
 	*x = IndexPartitionReport{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[29]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3581,7 +3848,7 @@ func (x *IndexPartitionReport) String() string {
 func (*IndexPartitionReport) ProtoMessage() {}
 
 func (x *IndexPartitionReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[29]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3594,7 +3861,7 @@ func (x *IndexPartitionReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexPartitionReport.ProtoReflect.Descriptor instead.
 func (*IndexPartitionReport) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{29}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *IndexPartitionReport) GetId() uint64 {
@@ -3692,7 +3959,7 @@ type IndexSplitPoint struct {
 
 func (x *IndexSplitPoint) Reset() {
 	*x = IndexSplitPoint{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[30]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3704,7 +3971,7 @@ func (x *IndexSplitPoint) String() string {
 func (*IndexSplitPoint) ProtoMessage() {}
 
 func (x *IndexSplitPoint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[30]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3717,7 +3984,7 @@ func (x *IndexSplitPoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use IndexSplitPoint.ProtoReflect.Descriptor instead.
 func (*IndexSplitPoint) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{30}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *IndexSplitPoint) GetKey() []byte {
@@ -3744,7 +4011,7 @@ type GroupEpoch struct {
 
 func (x *GroupEpoch) Reset() {
 	*x = GroupEpoch{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[31]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3756,7 +4023,7 @@ func (x *GroupEpoch) String() string {
 func (*GroupEpoch) ProtoMessage() {}
 
 func (x *GroupEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[31]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3769,7 +4036,7 @@ func (x *GroupEpoch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GroupEpoch.ProtoReflect.Descriptor instead.
 func (*GroupEpoch) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{31}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *GroupEpoch) GetGroupId() uint64 {
@@ -3799,7 +4066,7 @@ type ShardReports struct {
 
 func (x *ShardReports) Reset() {
 	*x = ShardReports{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[32]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3811,7 +4078,7 @@ func (x *ShardReports) String() string {
 func (*ShardReports) ProtoMessage() {}
 
 func (x *ShardReports) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[32]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3824,7 +4091,7 @@ func (x *ShardReports) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReports.ProtoReflect.Descriptor instead.
 func (*ShardReports) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{32}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ShardReports) GetReports() []*ShardReport {
@@ -3867,7 +4134,7 @@ type ShardReport struct {
 
 func (x *ShardReport) Reset() {
 	*x = ShardReport{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[33]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3879,7 +4146,7 @@ func (x *ShardReport) String() string {
 func (*ShardReport) ProtoMessage() {}
 
 func (x *ShardReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[33]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3892,7 +4159,7 @@ func (x *ShardReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShardReport.ProtoReflect.Descriptor instead.
 func (*ShardReport) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{33}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ShardReport) GetId() uint64 {
@@ -3920,7 +4187,7 @@ type StripeReport struct {
 
 func (x *StripeReport) Reset() {
 	*x = StripeReport{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[34]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3932,7 +4199,7 @@ func (x *StripeReport) String() string {
 func (*StripeReport) ProtoMessage() {}
 
 func (x *StripeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[34]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3945,7 +4212,7 @@ func (x *StripeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StripeReport.ProtoReflect.Descriptor instead.
 func (*StripeReport) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{34}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *StripeReport) GetStart() []byte {
@@ -3972,7 +4239,7 @@ type StripePiece struct {
 
 func (x *StripePiece) Reset() {
 	*x = StripePiece{}
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[35]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3984,7 +4251,7 @@ func (x *StripePiece) String() string {
 func (*StripePiece) ProtoMessage() {}
 
 func (x *StripePiece) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[35]
+	mi := &file_internal_cluster_topology_topologypb_topology_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3997,7 +4264,7 @@ func (x *StripePiece) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StripePiece.ProtoReflect.Descriptor instead.
 func (*StripePiece) Descriptor() ([]byte, []int) {
-	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{35}
+	return file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *StripePiece) GetEnd() []byte {
@@ -4021,7 +4288,7 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"3internal/cluster/topology/topologypb/topology.proto\x12\x17quire.internal.topology\"2\n" +
 	"\bKeyRange\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\fR\x03end\"\x81\x10\n" +
+	"\x03end\x18\x02 \x01(\fR\x03end\"\xaa\x10\n" +
 	"\n" +
 	"ClusterMap\x12\x1d\n" +
 	"\n" +
@@ -4066,7 +4333,8 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\fprevious_key\x18\x99\x01 \x01(\x06R\vpreviousKey\x12\"\n" +
 	"\fretired_keys\x18\x9a\x01 \x03(\x06R\vretiredKeys\x12)\n" +
 	"\x10key_policy_epoch\x18\x9b\x01 \x01(\x04R\x0ekeyPolicyEpoch\x12>\n" +
-	"\x1bkey_suspension_end_revision\x18\x9c\x01 \x01(\x04R\x18keySuspensionEndRevisionB\x19\n" +
+	"\x1bkey_suspension_end_revision\x18\x9c\x01 \x01(\x04R\x18keySuspensionEndRevision\x12'\n" +
+	"\x0fcoding_delay_ms\x18\xdc\x01 \x01(\x04R\rcodingDelayMsB\x19\n" +
 	"\x17_stated_fault_tolerance\"\xe4\x03\n" +
 	"\n" +
 	"VersionGap\x12\x0e\n" +
@@ -4211,7 +4479,7 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\fmove_version\x18\a \x01(\x04R\vmoveVersion\x12'\n" +
 	"\x0finherited_bytes\x18\t \x01(\x04R\x0einheritedBytes\x12%\n" +
 	"\x0edestination_id\x18\v \x01(\x04R\rdestinationIdJ\x04\b\b\x10\tJ\x04\b\n" +
-	"\x10\v\"\xb9\x04\n" +
+	"\x10\v\"\x9c\x05\n" +
 	"\tBlobGroup\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12\x18\n" +
@@ -4230,7 +4498,34 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\x16min_intact_lease_epoch\x18\f \x01(\x04R\x13minIntactLeaseEpoch\x12.\n" +
 	"\x13handoff_lease_epoch\x18\x14 \x01(\x04R\x11handoffLeaseEpoch\x12'\n" +
 	"\x0fhandoff_version\x18\x15 \x01(\x04R\x0ehandoffVersion\x12.\n" +
-	"\x13checked_lease_epoch\x18\x16 \x01(\x04R\x11checkedLeaseEpoch\"I\n" +
+	"\x13checked_lease_epoch\x18\x16 \x01(\x04R\x11checkedLeaseEpoch\x12<\n" +
+	"\x06coding\x182 \x01(\v2$.quire.internal.topology.GroupCodingR\x06coding\x12#\n" +
+	"\rdecoded_count\x183 \x01(\rR\fdecodedCount\"~\n" +
+	"\vGroupCoding\x12\x14\n" +
+	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x18\n" +
+	"\aholders\x18\x02 \x03(\x04R\aholders\x12\x1e\n" +
+	"\n" +
+	"successors\x18\x03 \x03(\x04R\n" +
+	"successors\x12\x1f\n" +
+	"\vis_decoding\x18\x04 \x01(\bR\n" +
+	"isDecoding\"^\n" +
+	"\vFragmentSet\x12\x19\n" +
+	"\bgroup_id\x18\x01 \x01(\x04R\agroupId\x12\x1e\n" +
+	"\n" +
+	"generation\x18\x02 \x01(\rR\n" +
+	"generation\x12\x14\n" +
+	"\x05index\x18\x03 \x01(\rR\x05index\"\xbb\x04\n" +
+	"\fCodingReport\x12+\n" +
+	"\x11incomplete_groups\x18\x01 \x03(\x04R\x10incompleteGroups\x12H\n" +
+	"\rcopied_groups\x18\x02 \x03(\v2#.quire.internal.topology.GroupEpochR\fcopiedGroups\x12J\n" +
+	"\x0edecoded_groups\x18\x03 \x03(\v2#.quire.internal.topology.GroupEpochR\rdecodedGroups\x12G\n" +
+	"\fsurplus_sets\x18\x04 \x03(\v2$.quire.internal.topology.FragmentSetR\vsurplusSets\x12f\n" +
+	"\x11coded_group_bytes\x18\x05 \x03(\v2:.quire.internal.topology.CodingReport.CodedGroupBytesEntryR\x0fcodedGroupBytes\x12%\n" +
+	"\x0efragment_bytes\x18\x06 \x01(\x04R\rfragmentBytes\x12L\n" +
+	"\x0freleased_groups\x18\a \x03(\v2#.quire.internal.topology.GroupEpochR\x0ereleasedGroups\x1aB\n" +
+	"\x14CodedGroupBytesEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\x04R\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"I\n" +
 	"\vUploadCheck\x12\x1f\n" +
 	"\vlease_epoch\x18\x01 \x01(\x04R\n" +
 	"leaseEpoch\x12\x19\n" +
@@ -4293,7 +4588,7 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1b\n" +
 	"\tmap_epoch\x18\x02 \x01(\x04R\bmapEpoch\x12\x12\n" +
 	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x1b\n" +
-	"\tlog_index\x18\x04 \x01(\x04R\blogIndex\"\xb5\x15\n" +
+	"\tlog_index\x18\x04 \x01(\x04R\blogIndex\"\xf5\x15\n" +
 	"\n" +
 	"NodeReport\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12\x1b\n" +
@@ -4351,7 +4646,8 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\x0esurplus_groups\x18` \x03(\x04R\rsurplusGroups\x12U\n" +
 	"\vgroup_bytes\x18\xb4\x01 \x03(\v23.quire.internal.topology.NodeReport.GroupBytesEntryR\n" +
 	"groupBytes\x12/\n" +
-	"\x13is_verifying_chunks\x18\xb5\x01 \x01(\bR\x11isVerifyingChunks\x12\x14\n" +
+	"\x13is_verifying_chunks\x18\xb5\x01 \x01(\bR\x11isVerifyingChunks\x12>\n" +
+	"\x06coding\x18\xdc\x01 \x01(\v2%.quire.internal.topology.CodingReportR\x06coding\x12\x14\n" +
 	"\x05seeds\x18a \x03(\tR\x05seeds\x12!\n" +
 	"\funused_seeds\x18n \x03(\tR\vunusedSeeds\x12)\n" +
 	"\x10fenced_addresses\x18p \x03(\tR\x0ffencedAddresses\x12\x18\n" +
@@ -4435,7 +4731,7 @@ func file_internal_cluster_topology_topologypb_topology_proto_rawDescGZIP() []by
 }
 
 var file_internal_cluster_topology_topologypb_topology_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_internal_cluster_topology_topologypb_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_internal_cluster_topology_topologypb_topology_proto_msgTypes = make([]protoimpl.MessageInfo, 41)
 var file_internal_cluster_topology_topologypb_topology_proto_goTypes = []any{
 	(IndexObstacle)(0),           // 0: quire.internal.topology.IndexObstacle
 	(AccessToken_State)(0),       // 1: quire.internal.topology.AccessToken.State
@@ -4459,23 +4755,27 @@ var file_internal_cluster_topology_topologypb_topology_proto_goTypes = []any{
 	(*StripeSegment)(nil),        // 19: quire.internal.topology.StripeSegment
 	(*Shard)(nil),                // 20: quire.internal.topology.Shard
 	(*BlobGroup)(nil),            // 21: quire.internal.topology.BlobGroup
-	(*UploadCheck)(nil),          // 22: quire.internal.topology.UploadCheck
-	(*IndexPartition)(nil),       // 23: quire.internal.topology.IndexPartition
-	(*Pin)(nil),                  // 24: quire.internal.topology.Pin
-	(*Watermarks)(nil),           // 25: quire.internal.topology.Watermarks
-	(*TimeJump)(nil),             // 26: quire.internal.topology.TimeJump
-	(*CommitPosition)(nil),       // 27: quire.internal.topology.CommitPosition
-	(*NodeReport)(nil),           // 28: quire.internal.topology.NodeReport
-	(*NodeSignals)(nil),          // 29: quire.internal.topology.NodeSignals
-	(*RoundTrip)(nil),            // 30: quire.internal.topology.RoundTrip
-	(*IndexPartitionReport)(nil), // 31: quire.internal.topology.IndexPartitionReport
-	(*IndexSplitPoint)(nil),      // 32: quire.internal.topology.IndexSplitPoint
-	(*GroupEpoch)(nil),           // 33: quire.internal.topology.GroupEpoch
-	(*ShardReports)(nil),         // 34: quire.internal.topology.ShardReports
-	(*ShardReport)(nil),          // 35: quire.internal.topology.ShardReport
-	(*StripeReport)(nil),         // 36: quire.internal.topology.StripeReport
-	(*StripePiece)(nil),          // 37: quire.internal.topology.StripePiece
-	nil,                          // 38: quire.internal.topology.NodeReport.GroupBytesEntry
+	(*GroupCoding)(nil),          // 22: quire.internal.topology.GroupCoding
+	(*FragmentSet)(nil),          // 23: quire.internal.topology.FragmentSet
+	(*CodingReport)(nil),         // 24: quire.internal.topology.CodingReport
+	(*UploadCheck)(nil),          // 25: quire.internal.topology.UploadCheck
+	(*IndexPartition)(nil),       // 26: quire.internal.topology.IndexPartition
+	(*Pin)(nil),                  // 27: quire.internal.topology.Pin
+	(*Watermarks)(nil),           // 28: quire.internal.topology.Watermarks
+	(*TimeJump)(nil),             // 29: quire.internal.topology.TimeJump
+	(*CommitPosition)(nil),       // 30: quire.internal.topology.CommitPosition
+	(*NodeReport)(nil),           // 31: quire.internal.topology.NodeReport
+	(*NodeSignals)(nil),          // 32: quire.internal.topology.NodeSignals
+	(*RoundTrip)(nil),            // 33: quire.internal.topology.RoundTrip
+	(*IndexPartitionReport)(nil), // 34: quire.internal.topology.IndexPartitionReport
+	(*IndexSplitPoint)(nil),      // 35: quire.internal.topology.IndexSplitPoint
+	(*GroupEpoch)(nil),           // 36: quire.internal.topology.GroupEpoch
+	(*ShardReports)(nil),         // 37: quire.internal.topology.ShardReports
+	(*ShardReport)(nil),          // 38: quire.internal.topology.ShardReport
+	(*StripeReport)(nil),         // 39: quire.internal.topology.StripeReport
+	(*StripePiece)(nil),          // 40: quire.internal.topology.StripePiece
+	nil,                          // 41: quire.internal.topology.CodingReport.CodedGroupBytesEntry
+	nil,                          // 42: quire.internal.topology.NodeReport.GroupBytesEntry
 }
 var file_internal_cluster_topology_topologypb_topology_proto_depIdxs = []int32{
 	17, // 0: quire.internal.topology.ClusterMap.settings:type_name -> quire.internal.topology.Settings
@@ -4483,11 +4783,11 @@ var file_internal_cluster_topology_topologypb_topology_proto_depIdxs = []int32{
 	20, // 2: quire.internal.topology.ClusterMap.shards:type_name -> quire.internal.topology.Shard
 	19, // 3: quire.internal.topology.ClusterMap.stripe_segments:type_name -> quire.internal.topology.StripeSegment
 	21, // 4: quire.internal.topology.ClusterMap.blob_groups:type_name -> quire.internal.topology.BlobGroup
-	23, // 5: quire.internal.topology.ClusterMap.index_partitions:type_name -> quire.internal.topology.IndexPartition
+	26, // 5: quire.internal.topology.ClusterMap.index_partitions:type_name -> quire.internal.topology.IndexPartition
 	11, // 6: quire.internal.topology.ClusterMap.access_tokens:type_name -> quire.internal.topology.AccessToken
 	11, // 7: quire.internal.topology.ClusterMap.former_tokens:type_name -> quire.internal.topology.AccessToken
 	8,  // 8: quire.internal.topology.ClusterMap.restart_marks:type_name -> quire.internal.topology.RestartMark
-	22, // 9: quire.internal.topology.ClusterMap.upload_checks:type_name -> quire.internal.topology.UploadCheck
+	25, // 9: quire.internal.topology.ClusterMap.upload_checks:type_name -> quire.internal.topology.UploadCheck
 	4,  // 10: quire.internal.topology.ClusterMap.version_gaps:type_name -> quire.internal.topology.VersionGap
 	6,  // 11: quire.internal.topology.ClusterMap.outcome_import:type_name -> quire.internal.topology.OutcomeImport
 	7,  // 12: quire.internal.topology.ClusterMap.restore_fences:type_name -> quire.internal.topology.RestoreFence
@@ -4501,36 +4801,43 @@ var file_internal_cluster_topology_topologypb_topology_proto_depIdxs = []int32{
 	11, // 20: quire.internal.topology.TokenCreation.token:type_name -> quire.internal.topology.AccessToken
 	11, // 21: quire.internal.topology.OwnerImport.principals:type_name -> quire.internal.topology.AccessToken
 	2,  // 22: quire.internal.topology.Shard.range:type_name -> quire.internal.topology.KeyRange
-	2,  // 23: quire.internal.topology.IndexPartition.range:type_name -> quire.internal.topology.KeyRange
-	23, // 24: quire.internal.topology.IndexPartition.predecessors:type_name -> quire.internal.topology.IndexPartition
-	2,  // 25: quire.internal.topology.Pin.range:type_name -> quire.internal.topology.KeyRange
-	26, // 26: quire.internal.topology.Watermarks.time_jumps:type_name -> quire.internal.topology.TimeJump
-	24, // 27: quire.internal.topology.Watermarks.pins:type_name -> quire.internal.topology.Pin
-	24, // 28: quire.internal.topology.Watermarks.holds:type_name -> quire.internal.topology.Pin
-	5,  // 29: quire.internal.topology.Watermarks.term_ends:type_name -> quire.internal.topology.TermEnd
-	2,  // 30: quire.internal.topology.NodeReport.held_ranges:type_name -> quire.internal.topology.KeyRange
-	33, // 31: quire.internal.topology.NodeReport.copied_groups:type_name -> quire.internal.topology.GroupEpoch
-	33, // 32: quire.internal.topology.NodeReport.empty_groups:type_name -> quire.internal.topology.GroupEpoch
-	33, // 33: quire.internal.topology.NodeReport.handed_off_groups:type_name -> quire.internal.topology.GroupEpoch
-	33, // 34: quire.internal.topology.NodeReport.audited_groups:type_name -> quire.internal.topology.GroupEpoch
-	34, // 35: quire.internal.topology.NodeReport.shards:type_name -> quire.internal.topology.ShardReports
-	31, // 36: quire.internal.topology.NodeReport.index_partitions:type_name -> quire.internal.topology.IndexPartitionReport
-	29, // 37: quire.internal.topology.NodeReport.signals:type_name -> quire.internal.topology.NodeSignals
-	2,  // 38: quire.internal.topology.NodeReport.journal_gap_ranges:type_name -> quire.internal.topology.KeyRange
-	2,  // 39: quire.internal.topology.NodeReport.lacking_ranges:type_name -> quire.internal.topology.KeyRange
-	2,  // 40: quire.internal.topology.NodeReport.unreadable_ranges:type_name -> quire.internal.topology.KeyRange
-	38, // 41: quire.internal.topology.NodeReport.group_bytes:type_name -> quire.internal.topology.NodeReport.GroupBytesEntry
-	30, // 42: quire.internal.topology.NodeSignals.round_trips:type_name -> quire.internal.topology.RoundTrip
-	0,  // 43: quire.internal.topology.IndexPartitionReport.obstacle:type_name -> quire.internal.topology.IndexObstacle
-	32, // 44: quire.internal.topology.IndexPartitionReport.split_points:type_name -> quire.internal.topology.IndexSplitPoint
-	35, // 45: quire.internal.topology.ShardReports.reports:type_name -> quire.internal.topology.ShardReport
-	36, // 46: quire.internal.topology.ShardReports.stripes:type_name -> quire.internal.topology.StripeReport
-	37, // 47: quire.internal.topology.StripeReport.pieces:type_name -> quire.internal.topology.StripePiece
-	48, // [48:48] is the sub-list for method output_type
-	48, // [48:48] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	22, // 23: quire.internal.topology.BlobGroup.coding:type_name -> quire.internal.topology.GroupCoding
+	36, // 24: quire.internal.topology.CodingReport.copied_groups:type_name -> quire.internal.topology.GroupEpoch
+	36, // 25: quire.internal.topology.CodingReport.decoded_groups:type_name -> quire.internal.topology.GroupEpoch
+	23, // 26: quire.internal.topology.CodingReport.surplus_sets:type_name -> quire.internal.topology.FragmentSet
+	41, // 27: quire.internal.topology.CodingReport.coded_group_bytes:type_name -> quire.internal.topology.CodingReport.CodedGroupBytesEntry
+	36, // 28: quire.internal.topology.CodingReport.released_groups:type_name -> quire.internal.topology.GroupEpoch
+	2,  // 29: quire.internal.topology.IndexPartition.range:type_name -> quire.internal.topology.KeyRange
+	26, // 30: quire.internal.topology.IndexPartition.predecessors:type_name -> quire.internal.topology.IndexPartition
+	2,  // 31: quire.internal.topology.Pin.range:type_name -> quire.internal.topology.KeyRange
+	29, // 32: quire.internal.topology.Watermarks.time_jumps:type_name -> quire.internal.topology.TimeJump
+	27, // 33: quire.internal.topology.Watermarks.pins:type_name -> quire.internal.topology.Pin
+	27, // 34: quire.internal.topology.Watermarks.holds:type_name -> quire.internal.topology.Pin
+	5,  // 35: quire.internal.topology.Watermarks.term_ends:type_name -> quire.internal.topology.TermEnd
+	2,  // 36: quire.internal.topology.NodeReport.held_ranges:type_name -> quire.internal.topology.KeyRange
+	36, // 37: quire.internal.topology.NodeReport.copied_groups:type_name -> quire.internal.topology.GroupEpoch
+	36, // 38: quire.internal.topology.NodeReport.empty_groups:type_name -> quire.internal.topology.GroupEpoch
+	36, // 39: quire.internal.topology.NodeReport.handed_off_groups:type_name -> quire.internal.topology.GroupEpoch
+	36, // 40: quire.internal.topology.NodeReport.audited_groups:type_name -> quire.internal.topology.GroupEpoch
+	37, // 41: quire.internal.topology.NodeReport.shards:type_name -> quire.internal.topology.ShardReports
+	34, // 42: quire.internal.topology.NodeReport.index_partitions:type_name -> quire.internal.topology.IndexPartitionReport
+	32, // 43: quire.internal.topology.NodeReport.signals:type_name -> quire.internal.topology.NodeSignals
+	2,  // 44: quire.internal.topology.NodeReport.journal_gap_ranges:type_name -> quire.internal.topology.KeyRange
+	2,  // 45: quire.internal.topology.NodeReport.lacking_ranges:type_name -> quire.internal.topology.KeyRange
+	2,  // 46: quire.internal.topology.NodeReport.unreadable_ranges:type_name -> quire.internal.topology.KeyRange
+	42, // 47: quire.internal.topology.NodeReport.group_bytes:type_name -> quire.internal.topology.NodeReport.GroupBytesEntry
+	24, // 48: quire.internal.topology.NodeReport.coding:type_name -> quire.internal.topology.CodingReport
+	33, // 49: quire.internal.topology.NodeSignals.round_trips:type_name -> quire.internal.topology.RoundTrip
+	0,  // 50: quire.internal.topology.IndexPartitionReport.obstacle:type_name -> quire.internal.topology.IndexObstacle
+	35, // 51: quire.internal.topology.IndexPartitionReport.split_points:type_name -> quire.internal.topology.IndexSplitPoint
+	38, // 52: quire.internal.topology.ShardReports.reports:type_name -> quire.internal.topology.ShardReport
+	39, // 53: quire.internal.topology.ShardReports.stripes:type_name -> quire.internal.topology.StripeReport
+	40, // 54: quire.internal.topology.StripeReport.pieces:type_name -> quire.internal.topology.StripePiece
+	55, // [55:55] is the sub-list for method output_type
+	55, // [55:55] is the sub-list for method input_type
+	55, // [55:55] is the sub-list for extension type_name
+	55, // [55:55] is the sub-list for extension extendee
+	0,  // [0:55] is the sub-list for field type_name
 }
 
 func init() { file_internal_cluster_topology_topologypb_topology_proto_init() }
@@ -4552,7 +4859,7 @@ func file_internal_cluster_topology_topologypb_topology_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_cluster_topology_topologypb_topology_proto_rawDesc), len(file_internal_cluster_topology_topologypb_topology_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   37,
+			NumMessages:   41,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

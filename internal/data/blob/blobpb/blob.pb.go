@@ -27,6 +27,8 @@ type Kind int32
 const (
 	Kind_KIND_CHUNK Kind = 0
 	Kind_KIND_BATCH Kind = 1
+	// Those chunks that a member has as stubs. It applies only to digests and listings.
+	Kind_KIND_STUB Kind = 2
 )
 
 // Enum value maps for Kind.
@@ -34,10 +36,12 @@ var (
 	Kind_name = map[int32]string{
 		0: "KIND_CHUNK",
 		1: "KIND_BATCH",
+		2: "KIND_STUB",
 	}
 	Kind_value = map[string]int32{
 		"KIND_CHUNK": 0,
 		"KIND_BATCH": 1,
+		"KIND_STUB":  2,
 	}
 )
 
@@ -76,8 +80,10 @@ type Item struct {
 	// The sequence of a chunk, or the id of a batch.
 	Sequence uint64 `protobuf:"fixed64,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// The CRC-32C of data.
-	Checksum      uint32 `protobuf:"fixed32,3,opt,name=checksum,proto3" json:"checksum,omitempty"`
-	Data          []byte `protobuf:"bytes,4,opt,name=data,proto3" json:"data,omitempty"`
+	Checksum uint32 `protobuf:"fixed32,3,opt,name=checksum,proto3" json:"checksum,omitempty"`
+	Data     []byte `protobuf:"bytes,4,opt,name=data,proto3" json:"data,omitempty"`
+	// data is the stub of an erasure-coded chunk.
+	IsStub        bool `protobuf:"varint,5,opt,name=is_stub,json=isStub,proto3" json:"is_stub,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -138,6 +144,13 @@ func (x *Item) GetData() []byte {
 		return x.Data
 	}
 	return nil
+}
+
+func (x *Item) GetIsStub() bool {
+	if x != nil {
+		return x.IsStub
+	}
+	return false
 }
 
 type PutRequest struct {
@@ -1101,8 +1114,10 @@ type GetVerificationResponse struct {
 	IsDiskStalled bool `protobuf:"varint,3,opt,name=is_disk_stalled,json=isDiskStalled,proto3" json:"is_disk_stalled,omitempty"`
 	// 0, or the lowest write quorum since the node has had unreadable data.
 	UnindexedQuorum uint32 `protobuf:"varint,4,opt,name=unindexed_quorum,json=unindexedQuorum,proto3" json:"unindexed_quorum,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// 0, or the epoch at which the node has decoded the group or found it empty.
+	FragmentlessEpoch uint64 `protobuf:"varint,5,opt,name=fragmentless_epoch,json=fragmentlessEpoch,proto3" json:"fragmentless_epoch,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *GetVerificationResponse) Reset() {
@@ -1159,6 +1174,13 @@ func (x *GetVerificationResponse) GetIsDiskStalled() bool {
 func (x *GetVerificationResponse) GetUnindexedQuorum() uint32 {
 	if x != nil {
 		return x.UnindexedQuorum
+	}
+	return 0
+}
+
+func (x *GetVerificationResponse) GetFragmentlessEpoch() uint64 {
+	if x != nil {
+		return x.FragmentlessEpoch
 	}
 	return 0
 }
@@ -1510,16 +1532,274 @@ func (x *FindMissingResponse) GetHasUnreadableData() bool {
 	return false
 }
 
+type FragmentRequest struct {
+	state protoimpl.MessageState  `protogen:"open.v1"`
+	Set   *topologypb.FragmentSet `protobuf:"bytes,1,opt,name=set,proto3" json:"set,omitempty"`
+	// One encoded item id.
+	Id            []byte `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FragmentRequest) Reset() {
+	*x = FragmentRequest{}
+	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FragmentRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FragmentRequest) ProtoMessage() {}
+
+func (x *FragmentRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FragmentRequest.ProtoReflect.Descriptor instead.
+func (*FragmentRequest) Descriptor() ([]byte, []int) {
+	return file_internal_data_blob_blobpb_blob_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *FragmentRequest) GetSet() *topologypb.FragmentSet {
+	if x != nil {
+		return x.Set
+	}
+	return nil
+}
+
+func (x *FragmentRequest) GetId() []byte {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+type FetchFragmentResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty if the node has no readable fragment.
+	Fragment []byte `protobuf:"bytes,1,opt,name=fragment,proto3" json:"fragment,omitempty"`
+	// The node may have the fragment in data that it cannot read.
+	HasUnreadableData bool `protobuf:"varint,2,opt,name=has_unreadable_data,json=hasUnreadableData,proto3" json:"has_unreadable_data,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *FetchFragmentResponse) Reset() {
+	*x = FetchFragmentResponse{}
+	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FetchFragmentResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FetchFragmentResponse) ProtoMessage() {}
+
+func (x *FetchFragmentResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FetchFragmentResponse.ProtoReflect.Descriptor instead.
+func (*FetchFragmentResponse) Descriptor() ([]byte, []int) {
+	return file_internal_data_blob_blobpb_blob_proto_rawDescGZIP(), []int{25}
+}
+
+func (x *FetchFragmentResponse) GetFragment() []byte {
+	if x != nil {
+		return x.Fragment
+	}
+	return nil
+}
+
+func (x *FetchFragmentResponse) GetHasUnreadableData() bool {
+	if x != nil {
+		return x.HasUnreadableData
+	}
+	return false
+}
+
+// StoreFragmentsRequest stores items on the holder or the successor of a set, and then looks up offered_ids.
+type StoreFragmentsRequest struct {
+	state      protoimpl.MessageState  `protogen:"open.v1"`
+	Set        *topologypb.FragmentSet `protobuf:"bytes,1,opt,name=set,proto3" json:"set,omitempty"`
+	GroupEpoch uint64                  `protobuf:"varint,2,opt,name=group_epoch,json=groupEpoch,proto3" json:"group_epoch,omitempty"`
+	// Encoded item ids in ascending order.
+	OfferedIds []byte `protobuf:"bytes,3,opt,name=offered_ids,json=offeredIds,proto3" json:"offered_ids,omitempty"`
+	// Empty, or for each of offered_ids the erasure.Header with which its fragment must be readable.
+	OfferedHeaders [][]byte `protobuf:"bytes,4,rep,name=offered_headers,json=offeredHeaders,proto3" json:"offered_headers,omitempty"`
+	Items          []*Item  `protobuf:"bytes,5,rep,name=items,proto3" json:"items,omitempty"`
+	// With items: that of the response which found them missing.
+	SweepToken    uint64 `protobuf:"fixed64,6,opt,name=sweep_token,json=sweepToken,proto3" json:"sweep_token,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoreFragmentsRequest) Reset() {
+	*x = StoreFragmentsRequest{}
+	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoreFragmentsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoreFragmentsRequest) ProtoMessage() {}
+
+func (x *StoreFragmentsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoreFragmentsRequest.ProtoReflect.Descriptor instead.
+func (*StoreFragmentsRequest) Descriptor() ([]byte, []int) {
+	return file_internal_data_blob_blobpb_blob_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *StoreFragmentsRequest) GetSet() *topologypb.FragmentSet {
+	if x != nil {
+		return x.Set
+	}
+	return nil
+}
+
+func (x *StoreFragmentsRequest) GetGroupEpoch() uint64 {
+	if x != nil {
+		return x.GroupEpoch
+	}
+	return 0
+}
+
+func (x *StoreFragmentsRequest) GetOfferedIds() []byte {
+	if x != nil {
+		return x.OfferedIds
+	}
+	return nil
+}
+
+func (x *StoreFragmentsRequest) GetOfferedHeaders() [][]byte {
+	if x != nil {
+		return x.OfferedHeaders
+	}
+	return nil
+}
+
+func (x *StoreFragmentsRequest) GetItems() []*Item {
+	if x != nil {
+		return x.Items
+	}
+	return nil
+}
+
+func (x *StoreFragmentsRequest) GetSweepToken() uint64 {
+	if x != nil {
+		return x.SweepToken
+	}
+	return 0
+}
+
+type StoreFragmentsResponse struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	MissingIds []byte                 `protobuf:"bytes,1,opt,name=missing_ids,json=missingIds,proto3" json:"missing_ids,omitempty"`
+	// Changes with each sweep of the set.
+	SweepToken uint64 `protobuf:"fixed64,2,opt,name=sweep_token,json=sweepToken,proto3" json:"sweep_token,omitempty"`
+	// The node has the fragment of every stub.
+	IsComplete    bool `protobuf:"varint,3,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoreFragmentsResponse) Reset() {
+	*x = StoreFragmentsResponse{}
+	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoreFragmentsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoreFragmentsResponse) ProtoMessage() {}
+
+func (x *StoreFragmentsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_data_blob_blobpb_blob_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoreFragmentsResponse.ProtoReflect.Descriptor instead.
+func (*StoreFragmentsResponse) Descriptor() ([]byte, []int) {
+	return file_internal_data_blob_blobpb_blob_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *StoreFragmentsResponse) GetMissingIds() []byte {
+	if x != nil {
+		return x.MissingIds
+	}
+	return nil
+}
+
+func (x *StoreFragmentsResponse) GetSweepToken() uint64 {
+	if x != nil {
+		return x.SweepToken
+	}
+	return 0
+}
+
+func (x *StoreFragmentsResponse) GetIsComplete() bool {
+	if x != nil {
+		return x.IsComplete
+	}
+	return false
+}
+
 var File_internal_data_blob_blobpb_blob_proto protoreflect.FileDescriptor
 
 const file_internal_data_blob_blobpb_blob_proto_rawDesc = "" +
 	"\n" +
-	"$internal/data/blob/blobpb/blob.proto\x12\x13quire.internal.blob\x1a3internal/cluster/topology/topologypb/topology.proto\"h\n" +
+	"$internal/data/blob/blobpb/blob.proto\x12\x13quire.internal.blob\x1a3internal/cluster/topology/topologypb/topology.proto\"\x81\x01\n" +
 	"\x04Item\x12\x14\n" +
 	"\x05epoch\x18\x01 \x01(\x04R\x05epoch\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x06R\bsequence\x12\x1a\n" +
 	"\bchecksum\x18\x03 \x01(\aR\bchecksum\x12\x12\n" +
-	"\x04data\x18\x04 \x01(\fR\x04data\"\xe6\x01\n" +
+	"\x04data\x18\x04 \x01(\fR\x04data\x12\x17\n" +
+	"\ais_stub\x18\x05 \x01(\bR\x06isStub\"\xe6\x01\n" +
 	"\n" +
 	"PutRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x04R\agroupId\x12\x1f\n" +
@@ -1587,12 +1867,13 @@ const file_internal_data_blob_blobpb_blob_proto_rawDesc = "" +
 	"\fListResponse\x12\x10\n" +
 	"\x03ids\x18\x01 \x01(\fR\x03ids\"3\n" +
 	"\x16GetVerificationRequest\x12\x19\n" +
-	"\bgroup_id\x18\x01 \x01(\x04R\agroupId\"\xc5\x01\n" +
+	"\bgroup_id\x18\x01 \x01(\x04R\agroupId\"\xf4\x01\n" +
 	"\x17GetVerificationResponse\x12'\n" +
 	"\x0fverification_id\x18\x01 \x01(\x06R\x0everificationId\x12.\n" +
 	"\x13has_unreadable_data\x18\x02 \x01(\bR\x11hasUnreadableData\x12&\n" +
 	"\x0fis_disk_stalled\x18\x03 \x01(\bR\risDiskStalled\x12)\n" +
-	"\x10unindexed_quorum\x18\x04 \x01(\rR\x0funindexedQuorum\"\xcd\x01\n" +
+	"\x10unindexed_quorum\x18\x04 \x01(\rR\x0funindexedQuorum\x12-\n" +
+	"\x12fragmentless_epoch\x18\x05 \x01(\x04R\x11fragmentlessEpoch\"\xcd\x01\n" +
 	"\x0eHandOffRequest\x12\x19\n" +
 	"\bgroup_id\x18\x01 \x01(\x04R\agroupId\x12\x1f\n" +
 	"\vgroup_epoch\x18\x02 \x01(\x04R\n" +
@@ -1619,12 +1900,36 @@ const file_internal_data_blob_blobpb_blob_proto_rawDesc = "" +
 	"\x05Empty\"W\n" +
 	"\x13FindMissingResponse\x12\x10\n" +
 	"\x03ids\x18\x01 \x01(\fR\x03ids\x12.\n" +
-	"\x13has_unreadable_data\x18\x02 \x01(\bR\x11hasUnreadableData*&\n" +
+	"\x13has_unreadable_data\x18\x02 \x01(\bR\x11hasUnreadableData\"Y\n" +
+	"\x0fFragmentRequest\x126\n" +
+	"\x03set\x18\x01 \x01(\v2$.quire.internal.topology.FragmentSetR\x03set\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\fR\x02id\"c\n" +
+	"\x15FetchFragmentResponse\x12\x1a\n" +
+	"\bfragment\x18\x01 \x01(\fR\bfragment\x12.\n" +
+	"\x13has_unreadable_data\x18\x02 \x01(\bR\x11hasUnreadableData\"\x8c\x02\n" +
+	"\x15StoreFragmentsRequest\x126\n" +
+	"\x03set\x18\x01 \x01(\v2$.quire.internal.topology.FragmentSetR\x03set\x12\x1f\n" +
+	"\vgroup_epoch\x18\x02 \x01(\x04R\n" +
+	"groupEpoch\x12\x1f\n" +
+	"\voffered_ids\x18\x03 \x01(\fR\n" +
+	"offeredIds\x12'\n" +
+	"\x0foffered_headers\x18\x04 \x03(\fR\x0eofferedHeaders\x12/\n" +
+	"\x05items\x18\x05 \x03(\v2\x19.quire.internal.blob.ItemR\x05items\x12\x1f\n" +
+	"\vsweep_token\x18\x06 \x01(\x06R\n" +
+	"sweepToken\"{\n" +
+	"\x16StoreFragmentsResponse\x12\x1f\n" +
+	"\vmissing_ids\x18\x01 \x01(\fR\n" +
+	"missingIds\x12\x1f\n" +
+	"\vsweep_token\x18\x02 \x01(\x06R\n" +
+	"sweepToken\x12\x1f\n" +
+	"\vis_complete\x18\x03 \x01(\bR\n" +
+	"isComplete*5\n" +
 	"\x04Kind\x12\x0e\n" +
 	"\n" +
 	"KIND_CHUNK\x10\x00\x12\x0e\n" +
 	"\n" +
-	"KIND_BATCH\x10\x01B:Z8github.com/palisade-docs/quire/internal/data/blob/blobpbb\x06proto3"
+	"KIND_BATCH\x10\x01\x12\r\n" +
+	"\tKIND_STUB\x10\x02B:Z8github.com/palisade-docs/quire/internal/data/blob/blobpbb\x06proto3"
 
 var (
 	file_internal_data_blob_blobpb_blob_proto_rawDescOnce sync.Once
@@ -1639,7 +1944,7 @@ func file_internal_data_blob_blobpb_blob_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_data_blob_blobpb_blob_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_data_blob_blobpb_blob_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_internal_data_blob_blobpb_blob_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
 var file_internal_data_blob_blobpb_blob_proto_goTypes = []any{
 	(Kind)(0),                       // 0: quire.internal.blob.Kind
 	(*Item)(nil),                    // 1: quire.internal.blob.Item
@@ -1666,7 +1971,12 @@ var file_internal_data_blob_blobpb_blob_proto_goTypes = []any{
 	(*SweepRequest)(nil),            // 22: quire.internal.blob.SweepRequest
 	(*Empty)(nil),                   // 23: quire.internal.blob.Empty
 	(*FindMissingResponse)(nil),     // 24: quire.internal.blob.FindMissingResponse
-	(*topologypb.KeyRange)(nil),     // 25: quire.internal.topology.KeyRange
+	(*FragmentRequest)(nil),         // 25: quire.internal.blob.FragmentRequest
+	(*FetchFragmentResponse)(nil),   // 26: quire.internal.blob.FetchFragmentResponse
+	(*StoreFragmentsRequest)(nil),   // 27: quire.internal.blob.StoreFragmentsRequest
+	(*StoreFragmentsResponse)(nil),  // 28: quire.internal.blob.StoreFragmentsResponse
+	(*topologypb.KeyRange)(nil),     // 29: quire.internal.topology.KeyRange
+	(*topologypb.FragmentSet)(nil),  // 30: quire.internal.topology.FragmentSet
 }
 var file_internal_data_blob_blobpb_blob_proto_depIdxs = []int32{
 	0,  // 0: quire.internal.blob.PutRequest.kind:type_name -> quire.internal.blob.Kind
@@ -1674,17 +1984,20 @@ var file_internal_data_blob_blobpb_blob_proto_depIdxs = []int32{
 	0,  // 2: quire.internal.blob.FetchRequest.kind:type_name -> quire.internal.blob.Kind
 	1,  // 3: quire.internal.blob.FetchResponse.items:type_name -> quire.internal.blob.Item
 	9,  // 4: quire.internal.blob.GetBundlesRequest.locations:type_name -> quire.internal.blob.BundleLocation
-	25, // 5: quire.internal.blob.GetBundlesRequest.ranges:type_name -> quire.internal.topology.KeyRange
+	29, // 5: quire.internal.blob.GetBundlesRequest.ranges:type_name -> quire.internal.topology.KeyRange
 	0,  // 6: quire.internal.blob.GetDigestsRequest.kind:type_name -> quire.internal.blob.Kind
 	12, // 7: quire.internal.blob.GetDigestsResponse.digests:type_name -> quire.internal.blob.Digest
 	0,  // 8: quire.internal.blob.ListRequest.kind:type_name -> quire.internal.blob.Kind
 	0,  // 9: quire.internal.blob.HandOffRequest.kind:type_name -> quire.internal.blob.Kind
 	1,  // 10: quire.internal.blob.HandOffRequest.items:type_name -> quire.internal.blob.Item
-	11, // [11:11] is the sub-list for method output_type
-	11, // [11:11] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	30, // 11: quire.internal.blob.FragmentRequest.set:type_name -> quire.internal.topology.FragmentSet
+	30, // 12: quire.internal.blob.StoreFragmentsRequest.set:type_name -> quire.internal.topology.FragmentSet
+	1,  // 13: quire.internal.blob.StoreFragmentsRequest.items:type_name -> quire.internal.blob.Item
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_internal_data_blob_blobpb_blob_proto_init() }
@@ -1698,7 +2011,7 @@ func file_internal_data_blob_blobpb_blob_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_data_blob_blobpb_blob_proto_rawDesc), len(file_internal_data_blob_blobpb_blob_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   24,
+			NumMessages:   28,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

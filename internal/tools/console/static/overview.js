@@ -27,6 +27,16 @@ function createRepairProgress({ repair = {}, shard_count = "0", blob_group_count
   );
 }
 
+/** Returns no figure unless erasure coding is on, or has yet to be undone. @param {ClusterStatus} status */
+function createCodingFigures({ coding = {} }) {
+  const bodyBytes = Number(coding.body_bytes ?? 0);
+  if (!bodyBytes || !(coding.delay_ms || coding.coded_group_count)) return [];
+  return [
+    createFigure("Erasure-coded", `${Math.round((100 * Number(coding.coded_bytes ?? 0)) / bodyBytes)}%`),
+    createFigure("Stored bytes per byte", (Number(coding.stored_bytes ?? 0) / bodyBytes).toFixed(2)),
+  ];
+}
+
 /** Returns the severity and the label. @param {ClusterStatus} status */
 function describeHealth({ healthy, nodes = [], tolerated_failures: toleratedCount = 0 }) {
   if (!healthy) return toleratedCount < 0 ? ["bad", "Data unavailable"] : ["warning", "Degraded"];
@@ -55,6 +65,7 @@ function createHealthCard(status) {
     createFigure("Leader", `Node ${status.leader}`),
     createFigure("Version", formatVersion(status.version)),
     createFigure("Shards", formatCount(status.shard_count)),
+    ...createCodingFigures(status),
   );
   const messages = [createMessageList(severity, status.problems), createMessageList("notice", status.notices)];
   return createCard("Cluster", status.cluster_id, figures, ...messages, createRepairProgress(status));

@@ -671,7 +671,7 @@ class GetClusterStatusRequest(_message.Message):
     def __init__(self) -> None: ...
 
 class GetClusterStatusResponse(_message.Message):
-    __slots__ = ("cluster_id", "version", "leader", "fault_tolerance", "healthy", "tolerated_failures", "nodes", "problems", "shard_count", "stripe_count", "largest_stripe_bytes", "blob_group_count", "index_partition_count", "target_fault_tolerance", "notices", "repair", "settings", "map_epoch", "log_time_ms", "version_gaps", "cluster_version")
+    __slots__ = ("cluster_id", "version", "leader", "fault_tolerance", "healthy", "tolerated_failures", "nodes", "problems", "shard_count", "stripe_count", "largest_stripe_bytes", "blob_group_count", "index_partition_count", "target_fault_tolerance", "notices", "repair", "settings", "map_epoch", "log_time_ms", "version_gaps", "cluster_version", "coding")
     CLUSTER_ID_FIELD_NUMBER: _ClassVar[int]
     VERSION_FIELD_NUMBER: _ClassVar[int]
     LEADER_FIELD_NUMBER: _ClassVar[int]
@@ -693,6 +693,7 @@ class GetClusterStatusResponse(_message.Message):
     LOG_TIME_MS_FIELD_NUMBER: _ClassVar[int]
     VERSION_GAPS_FIELD_NUMBER: _ClassVar[int]
     CLUSTER_VERSION_FIELD_NUMBER: _ClassVar[int]
+    CODING_FIELD_NUMBER: _ClassVar[int]
     cluster_id: str
     version: int
     leader: int
@@ -714,7 +715,8 @@ class GetClusterStatusResponse(_message.Message):
     log_time_ms: int
     version_gaps: _containers.RepeatedCompositeFieldContainer[VersionGap]
     cluster_version: int
-    def __init__(self, cluster_id: _Optional[str] = ..., version: _Optional[int] = ..., leader: _Optional[int] = ..., fault_tolerance: _Optional[int] = ..., healthy: _Optional[bool] = ..., tolerated_failures: _Optional[int] = ..., nodes: _Optional[_Iterable[_Union[NodeStatus, _Mapping]]] = ..., problems: _Optional[_Iterable[str]] = ..., shard_count: _Optional[int] = ..., stripe_count: _Optional[int] = ..., largest_stripe_bytes: _Optional[int] = ..., blob_group_count: _Optional[int] = ..., index_partition_count: _Optional[int] = ..., target_fault_tolerance: _Optional[int] = ..., notices: _Optional[_Iterable[str]] = ..., repair: _Optional[_Union[RepairStatus, _Mapping]] = ..., settings: _Optional[_Union[ClusterSettings, _Mapping]] = ..., map_epoch: _Optional[int] = ..., log_time_ms: _Optional[int] = ..., version_gaps: _Optional[_Iterable[_Union[VersionGap, _Mapping]]] = ..., cluster_version: _Optional[int] = ...) -> None: ...
+    coding: CodingStatus
+    def __init__(self, cluster_id: _Optional[str] = ..., version: _Optional[int] = ..., leader: _Optional[int] = ..., fault_tolerance: _Optional[int] = ..., healthy: _Optional[bool] = ..., tolerated_failures: _Optional[int] = ..., nodes: _Optional[_Iterable[_Union[NodeStatus, _Mapping]]] = ..., problems: _Optional[_Iterable[str]] = ..., shard_count: _Optional[int] = ..., stripe_count: _Optional[int] = ..., largest_stripe_bytes: _Optional[int] = ..., blob_group_count: _Optional[int] = ..., index_partition_count: _Optional[int] = ..., target_fault_tolerance: _Optional[int] = ..., notices: _Optional[_Iterable[str]] = ..., repair: _Optional[_Union[RepairStatus, _Mapping]] = ..., settings: _Optional[_Union[ClusterSettings, _Mapping]] = ..., map_epoch: _Optional[int] = ..., log_time_ms: _Optional[int] = ..., version_gaps: _Optional[_Iterable[_Union[VersionGap, _Mapping]]] = ..., cluster_version: _Optional[int] = ..., coding: _Optional[_Union[CodingStatus, _Mapping]] = ...) -> None: ...
 
 class VersionGap(_message.Message):
     __slots__ = ("last_shared", "last_assigned", "end", "time_ms")
@@ -761,6 +763,22 @@ class RepeatedTime(_message.Message):
     last_ms: int
     last_version: int
     def __init__(self, first_ms: _Optional[int] = ..., last_ms: _Optional[int] = ..., last_version: _Optional[int] = ...) -> None: ...
+
+class CodingStatus(_message.Message):
+    __slots__ = ("delay_ms", "body_bytes", "coded_bytes", "stored_bytes", "coded_group_count", "decoding_group_count")
+    DELAY_MS_FIELD_NUMBER: _ClassVar[int]
+    BODY_BYTES_FIELD_NUMBER: _ClassVar[int]
+    CODED_BYTES_FIELD_NUMBER: _ClassVar[int]
+    STORED_BYTES_FIELD_NUMBER: _ClassVar[int]
+    CODED_GROUP_COUNT_FIELD_NUMBER: _ClassVar[int]
+    DECODING_GROUP_COUNT_FIELD_NUMBER: _ClassVar[int]
+    delay_ms: int
+    body_bytes: int
+    coded_bytes: int
+    stored_bytes: int
+    coded_group_count: int
+    decoding_group_count: int
+    def __init__(self, delay_ms: _Optional[int] = ..., body_bytes: _Optional[int] = ..., coded_bytes: _Optional[int] = ..., stored_bytes: _Optional[int] = ..., coded_group_count: _Optional[int] = ..., decoding_group_count: _Optional[int] = ...) -> None: ...
 
 class RepairStatus(_message.Message):
     __slots__ = ("degraded_shard_count", "degraded_blob_group_count", "unavailable_shard_count", "unavailable_blob_group_count", "move_count", "surplus_range_count", "remaining_body_bytes")
@@ -833,26 +851,30 @@ class NodeStatus(_message.Message):
     def __init__(self, id: _Optional[int] = ..., endpoint: _Optional[str] = ..., state: _Optional[str] = ..., roles: _Optional[_Iterable[str]] = ..., host: _Optional[str] = ..., zone: _Optional[str] = ..., applied_version: _Optional[int] = ..., cpu_seconds: _Optional[float] = ..., disk_write_bytes: _Optional[int] = ..., log_bytes: _Optional[int] = ..., resident_bytes: _Optional[int] = ..., shard_count: _Optional[int] = ..., blob_group_count: _Optional[int] = ..., index_partition_count: _Optional[int] = ..., voter_lag_commits: _Optional[int] = ..., replica_lag_commits: _Optional[int] = ..., slow_reason: _Optional[str] = ..., round_trip_ms: _Optional[float] = ..., sync_latency_ms: _Optional[float] = ..., paused_fraction: _Optional[float] = ..., cpu_utilization: _Optional[float] = ..., disk_free_bytes: _Optional[int] = ..., disk_total_bytes: _Optional[int] = ..., release: _Optional[str] = ...) -> None: ...
 
 class ConfigureClusterRequest(_message.Message):
-    __slots__ = ("fault_tolerance", "use_default_fault_tolerance", "settings", "map_epoch")
+    __slots__ = ("fault_tolerance", "use_default_fault_tolerance", "settings", "map_epoch", "coding_delay_ms")
     FAULT_TOLERANCE_FIELD_NUMBER: _ClassVar[int]
     USE_DEFAULT_FAULT_TOLERANCE_FIELD_NUMBER: _ClassVar[int]
     SETTINGS_FIELD_NUMBER: _ClassVar[int]
     MAP_EPOCH_FIELD_NUMBER: _ClassVar[int]
+    CODING_DELAY_MS_FIELD_NUMBER: _ClassVar[int]
     fault_tolerance: int
     use_default_fault_tolerance: bool
     settings: ClusterSettings
     map_epoch: int
-    def __init__(self, fault_tolerance: _Optional[int] = ..., use_default_fault_tolerance: _Optional[bool] = ..., settings: _Optional[_Union[ClusterSettings, _Mapping]] = ..., map_epoch: _Optional[int] = ...) -> None: ...
+    coding_delay_ms: int
+    def __init__(self, fault_tolerance: _Optional[int] = ..., use_default_fault_tolerance: _Optional[bool] = ..., settings: _Optional[_Union[ClusterSettings, _Mapping]] = ..., map_epoch: _Optional[int] = ..., coding_delay_ms: _Optional[int] = ...) -> None: ...
 
 class ConfigureClusterResponse(_message.Message):
-    __slots__ = ("target_fault_tolerance", "settings", "map_epoch")
+    __slots__ = ("target_fault_tolerance", "settings", "map_epoch", "coding_delay_ms")
     TARGET_FAULT_TOLERANCE_FIELD_NUMBER: _ClassVar[int]
     SETTINGS_FIELD_NUMBER: _ClassVar[int]
     MAP_EPOCH_FIELD_NUMBER: _ClassVar[int]
+    CODING_DELAY_MS_FIELD_NUMBER: _ClassVar[int]
     target_fault_tolerance: int
     settings: ClusterSettings
     map_epoch: int
-    def __init__(self, target_fault_tolerance: _Optional[int] = ..., settings: _Optional[_Union[ClusterSettings, _Mapping]] = ..., map_epoch: _Optional[int] = ...) -> None: ...
+    coding_delay_ms: int
+    def __init__(self, target_fault_tolerance: _Optional[int] = ..., settings: _Optional[_Union[ClusterSettings, _Mapping]] = ..., map_epoch: _Optional[int] = ..., coding_delay_ms: _Optional[int] = ...) -> None: ...
 
 class FinalizeUpgradeRequest(_message.Message):
     __slots__ = ()
