@@ -18,11 +18,15 @@ call_store() {
 }
 
 for _ in {1..100}; do
-  call_store Read "$(jq -n --arg tenant "$tenant" '{lists: [{prefix: "\($tenant)/inbox/", limit: 10000}]}')"
+  # The read waits for the folder's turn, and keeps its position in the queue through turn_ticket.
+  echo '{"turn_pending": true}' >"$reply"
+  while jq -e .turn_pending "$reply" >/dev/null; do
+    call_store Read "$(jq --arg tenant "$tenant" '{lists: [{prefix: "\($tenant)/inbox/", limit: 10000}], turn_hold_ms: 1000, turn_wait_ms: 2000, turn_ticket}' "$reply")"
+  done
   request=$(jq --arg tenant "$tenant" --arg id "$(od -An -N16 -tx1 /dev/urandom | tr -d ' ')" '
     if .lists[0].next_start then error("the folder has more than one page") else . end
     | [.lists[0].entries[]?.key] as $keys
-    | {id: $id, snapshot, reads: [{listing: "\($tenant)/inbox/"}],
+    | {id: $id, snapshot, turn_ticket, reads: [{listing: "\($tenant)/inbox/"}],
        writes: [
          ($keys[:6][] | {move: {from: ., to: "\($tenant)/archive/\(split("/")[-1])"}}),
          {put: {key: "\($tenant)/inbox.manifest", body: "\($keys[6:] | length) files" | @base64}}]}' "$reply")

@@ -10,7 +10,7 @@ A program in another language had to write its own ids, resends and guard versio
 | Cluster id, lineage, discovery | One `GetEndpoints` before a node's first use, after its failure, and every 30 s | A background task |
 | Reads after writes | Refused | An overlay is large. Returning the snapshot's value would be a silent wrong answer |
 | Abandoned commits | Overlapping ones are resolved before a commit | Resolving all [stalled a busy client](bugs/bug-H31-clients-stall-after-outage.md) |
-| Contention | Backoff. A guarded resend returns the ticket and group that it was given | Turns and leases were being redesigned |
+| Contention | Backoff. A guarded resend returns the ticket and group that it was given | Turns and leases were being redesigned. They [came later](turns-of-other-clients.md) |
 | Concurrent first reads | The first response fixes the version, and a read that got another one is repeated | Taking the snapshot first costs every transaction a round trip |
 
 **A wrong guess.** npm 11.19 parses `#path:clients/typescript` in a git URL and reads that manifest, but drops the path when it resolves the commit, so the installation fails.

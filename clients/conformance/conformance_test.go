@@ -73,6 +73,10 @@ func TestConformance(t *testing.T) {
 			"RetryBudget": testRetryBudget, "OverloadedGateways": testOverloadedGateways, "IsolatedGateways": testIsolatedGateways,
 			"RequestDeadline": testRequestDeadline, "SharedResolution": testSharedResolution,
 		},
+		{
+			"FolderEditors": testFolderEditors, "PendingTurn": testPendingTurn, "RefusedTurn": testRefusedTurn,
+			"RepeatedConflicts": testRepeatedConflicts, "SlowFunction": testSlowFunction,
+		},
 		{"IdleClientLearnsOfANewNode": testIdleClientLearnsOfANewNode},
 		{"SeveralSilentNodes": testSeveralSilentNodes},
 		{"SlowLink": testSlowLink, "ManyUnknownOutcomes": testManyUnknownOutcomes},

@@ -31,8 +31,8 @@ type clientConfig struct {
 }
 
 type command struct {
-	// Operation is transact, snapshot, resolve, search, watch or concurrent. The last puts Count keys under Prefix in
-	// concurrent transactions, and its values are their error codes.
+	// Operation is transact, snapshot, resolve, search, watch or concurrent. The last runs Count concurrent transactions,
+	// each of which runs Steps and puts its own key under Prefix. Its values are their error codes.
 	Operation      string `json:"operation"`
 	Steps          []step `json:"steps"`
 	IdempotencyKey string `json:"idempotencyKey"`

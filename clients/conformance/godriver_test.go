@@ -84,6 +84,11 @@ func (d *goDriver) runCommand(ctx context.Context, request command) (reply, erro
 		for index := range values {
 			callers.Go(func() {
 				_, err := d.client.Transact(ctx, func(tx *quire.Tx) error {
+					for _, next := range request.Steps {
+						if _, err := d.runStep(ctx, tx, next); err != nil {
+							return err
+						}
+					}
 					tx.Put(fmt.Sprintf("%s%d.txt", request.Prefix, index), nil)
 					return nil
 				})

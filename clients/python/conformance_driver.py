@@ -48,10 +48,16 @@ def insert_pause(items: Iterable[Item], step: JsonObject) -> Iterator[Item]:
             wait_for_line()
 
 
-def put_key(client: quire.Client, key: str) -> str:
-    """Return the error code."""
+def put_key(client: quire.Client, steps: list[JsonObject], key: str) -> str:
+    """Put key after steps, and return the error code."""
+
+    def run_steps(transaction: quire.Transaction) -> None:
+        for step in steps:
+            run_step(client, transaction, step)
+        transaction.put_object(key, b"")
+
     try:
-        client.run_transaction(lambda transaction: transaction.put_object(key, b""))
+        client.run_transaction(run_steps)
     except quire.QuireError as error:
         return error.code
     return ""
@@ -141,7 +147,7 @@ def run_command(client: quire.Client, command: JsonObject) -> JsonObject:
         case "concurrent":
             with ThreadPoolExecutor(command["count"]) as executor:
                 keys = [f"{command['prefix']}{index}.txt" for index in range(command["count"])]
-                values = list(executor.map(lambda key: put_key(client, key), keys))
+                values = list(executor.map(lambda key: put_key(client, command["steps"] or [], key), keys))
         case "resolve":
             return {"version": str(client.resolve_outcome(command["id"], version).version)}
         case "search":

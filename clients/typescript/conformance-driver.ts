@@ -19,7 +19,7 @@ interface Step {
 
 interface Command {
   operation: "transact" | "snapshot" | "resolve" | "search" | "watch" | "concurrent";
-  steps: Step[];
+  steps: Step[] | null;
   idempotencyKey: string;
   retryTimeoutMs?: number;
   id: string;
@@ -158,23 +158,24 @@ async function runStep(client: Client, transaction: Transaction, step: Step): Pr
 
 async function runCommand(client: Client, command: Command): Promise<object> {
   const values: string[] = [];
-  const version = BigInt(command.version);
+  const [version, steps] = [BigInt(command.version), command.steps ?? []];
   switch (command.operation) {
     case "transact": {
       const runSteps = async (transaction: Transaction) => {
         values.length = 0;
-        for (const step of command.steps) values.push(...(await runStep(client, transaction, step)));
+        for (const step of steps) values.push(...(await runStep(client, transaction, step)));
       };
       const { transactionId, ...result } = await client.runTransaction(runSteps, { idempotencyKey: command.idempotencyKey || undefined, retryTimeoutMs: command.retryTimeoutMs });
       return { id: transactionId, ...result, values };
     }
     case "snapshot": {
       const snapshot = client.getSnapshot(version);
-      for (const step of command.steps) values.push(...(await runReadStep(snapshot, step)));
+      for (const step of steps) values.push(...(await runReadStep(snapshot, step)));
       break;
     }
     case "concurrent": {
-      const putKey = (index: number) => client.runTransaction((transaction) => {
+      const putKey = (index: number) => client.runTransaction(async (transaction) => {
+        for (const step of steps) await runStep(client, transaction, step);
         transaction.putObject(`${command.prefix}${index}.txt`, "");
       });
       const results = await Promise.allSettled(Array.from({ length: command.count }, (_, index) => putKey(index)));

@@ -8,6 +8,8 @@ import { setTimeout as sleep } from "node:timers/promises";
 // 64-bit numbers are strings, and fields with zero values are absent.
 interface ReadResponse {
   snapshot: string;
+  turn_ticket?: string;
+  turn_pending?: boolean;
   lists: [{ entries?: { key: string }[]; next_start?: string }];
 }
 interface CommitResponse {
@@ -35,16 +37,22 @@ async function callStore<Result>(method: string, request: object): Promise<Resul
   }
 }
 
+// Waits for the folder's turn, so that concurrent transactions queue instead of aborting each other.
+async function listInTurn(prefix: string, turn_ticket?: string): Promise<ReadResponse> {
+  const response = await callStore<ReadResponse>("Read", { lists: [{ prefix, limit: 10_000 }], turn_hold_ms: 1000, turn_wait_ms: 2000, turn_ticket });
+  return response.turn_pending ? listInTurn(prefix, response.turn_ticket) : response;
+}
+
 async function archiveInbox(tenant: string): Promise<string | undefined> {
   const inbox = `${tenant}/inbox/`;
   for (let attempt = 1; ; attempt++) {
-    const { snapshot, lists: [listing] } = await callStore<ReadResponse>("Read", { lists: [{ prefix: inbox, limit: 10_000 }] });
+    const { snapshot, turn_ticket, lists: [listing] } = await listInTurn(inbox);
     if (listing.next_start) throw new Error(`${inbox} has more than one page`);
     const keys = (listing.entries ?? []).map((entry) => entry.key);
     const moves = keys.slice(0, 6).map((key) => ({ move: { from: key, to: `${tenant}/archive/${key.slice(inbox.length)}` } }));
     const manifest = Buffer.from(`${keys.length - moves.length} files`).toString("base64");
     const { outcome } = await callStore<CommitResponse>("Commit", {
-      id: randomUUID(), snapshot, reads: [{ listing: inbox }],
+      id: randomUUID(), snapshot, turn_ticket, reads: [{ listing: inbox }],
       writes: [...moves, { put: { key: `${tenant}/inbox.manifest`, body: manifest } }],
     });
     if (outcome.committed) return outcome.version;

@@ -1,15 +1,12 @@
 import { hasCode, QuireError } from "./errors.js";
-import { type CommitRequest, type Outcome, StoreService } from "./quire/v1/quire_pb.js";
+import { type CommitRequest, type CommitResponse, type Outcome, StoreService } from "./quire/v1/quire_pb.js";
 import { DecisionState, type Router, TRANSIENT_CODES } from "./router.js";
+import { MAX_LEASE_TERM_MS } from "./turns.js";
 
 /** Bounds the resolutions that one transaction starts at once. */
 const MAX_CONCURRENT_RESOLUTION_COUNT = 16;
 
-interface Decision {
-  outcome: Outcome;
-  idReused?: boolean;
-  conflictKey?: string;
-}
+export type Decision = Partial<CommitResponse> & { outcome: Outcome };
 
 interface UnresolvedCommit {
   id: string;
@@ -126,9 +123,14 @@ export class Committer {
    */
   async #sendGuardedRequest(request: CommitRequest, state: DecisionState): Promise<Decision> {
     request.guardVersion = request.snapshot;
-    for (;;) {
+    for (const deadline = performance.now() + this.router.timeoutMs; ; ) {
       const response = await this.router.sendRequest(StoreService.method.commit, request, { decision: state });
       if (response.outcome) return { ...response, outcome: response.outcome };
+      if (response.turnPending && performance.now() >= deadline) {
+        throw new QuireError("overloaded", `no turn within ${this.router.timeoutMs} ms: other transactions have leases on the written keys`);
+      }
+      // The node reserves the keys for this long, which must cover the resend.
+      if (response.hasNewerWrite) request.turnHoldMs = Math.min(2 * request.turnHoldMs, MAX_LEASE_TERM_MS);
       if (response.guardVersion > request.guardVersion) request.guardVersion = response.guardVersion;
       [request.guardGroup, request.turnTicket] = [response.guardGroup, response.turnTicket];
     }

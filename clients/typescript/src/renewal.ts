@@ -5,6 +5,11 @@ import { TRANSIENT_CODES } from "./router.js";
 const RETRY_DELAY_MS = 1_000;
 const MAX_TIMER_MS = 2 ** 31 - 1;
 
+/** Returns the time until the next renewal. The request that needs an expired lease reports the error. */
+export function attemptRenewal(response: Promise<{ leaseMs: bigint }>): Promise<number> {
+  return response.then(({ leaseMs }) => Number(leaseMs) / 3, (error: unknown) => (hasCode(error, ...TRANSIENT_CODES, "internal", "outcome_unknown") ? RETRY_DELAY_MS : Infinity));
+}
+
 /** Renews one lease until stopRenewal, or until it is garbage collected with an abandoned generator. */
 export class Renewal {
   #renewalTime = 0;
@@ -12,7 +17,8 @@ export class Renewal {
   #pendingRenewal: Promise<void> | undefined;
   #isStopped = false;
 
-  constructor(private readonly renewLease: () => Promise<{ leaseMs: bigint }>, delayMs: number) {
+  /** renewLease returns the time until its next call, and never rejects. */
+  constructor(private readonly renewLease: () => Promise<number>, delayMs: number) {
     this.#scheduleRenewal(delayMs);
   }
 
@@ -41,14 +47,11 @@ export class Renewal {
     }, Math.min(Math.max(delayMs, 0), MAX_TIMER_MS)).unref();
   }
 
-  /** Never rejects. The request that needs an expired lease reports the error. */
   #renewNow(): Promise<void> {
     clearTimeout(this.#timer);
-    this.#pendingRenewal ??= this.renewLease()
-      .then(({ leaseMs }) => Number(leaseMs) / 3, (error: unknown) => (hasCode(error, ...TRANSIENT_CODES, "internal", "outcome_unknown") ? RETRY_DELAY_MS : Infinity))
-      .then((delayMs) => {
-        this.#scheduleRenewal(delayMs);
-      });
+    this.#pendingRenewal ??= this.renewLease().then((delayMs) => {
+      this.#scheduleRenewal(delayMs);
+    });
     return this.#pendingRenewal;
   }
 }

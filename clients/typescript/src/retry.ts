@@ -1,10 +1,11 @@
 import { createHash, randomBytes } from "node:crypto";
 
-import type { Committer } from "./commit.js";
+import type { Committer, Decision } from "./commit.js";
 import { hasCode, QuireError, validateKey } from "./errors.js";
 import { type CommitRequest, type Outcome, StoreService } from "./quire/v1/quire_pb.js";
 import { type Router, waitForRetry } from "./router.js";
 import { Transaction } from "./transaction.js";
+import { Turns } from "./turns.js";
 import { sendParts, UploadLeases } from "./upload.js";
 
 const MAX_EMBEDDED_BODY_BYTES = 256 << 10;
@@ -43,6 +44,9 @@ export class TransactionRunner {
   readonly #keyDigest: string | undefined;
   readonly #retryTimeoutMs: number;
   readonly #handlesByDigest = new Map<string, Uint8Array>();
+  readonly #turns: Turns;
+  /** The decision of the attempt's commit, if that has had a conflict. */
+  #conflict: Decision | undefined;
   #uploadsAllBodies = false;
   #commitTime = Infinity;
   #idNumber = 1;
@@ -58,6 +62,7 @@ export class TransactionRunner {
     validateKey(idempotencyKey ?? "");
     this.#keyDigest = idempotencyKey && computeDigest(idempotencyKey).slice(0, 32);
     this.#retryTimeoutMs = retryTimeoutMs;
+    this.#turns = new Turns(router);
     this.leases = new UploadLeases(router);
   }
 
@@ -80,7 +85,8 @@ export class TransactionRunner {
     for (;;) {
       this.#attemptCount++;
       this.#commitTime = Infinity;
-      const transaction = new Transaction(this.router, uploadedKeys);
+      this.#turns.beginAttempt();
+      const transaction = new Transaction(this.router, this.#turns, uploadedKeys);
       let request: CommitRequest | undefined;
       try {
         await this.runFunction(transaction);
@@ -94,8 +100,13 @@ export class TransactionRunner {
         // The uploads of the first attempt may outlast both its snapshot and the timeout.
         deadline ??= performance.now() + this.#retryTimeoutMs;
         if (!isRetryable || performance.now() >= deadline) throw error;
+      } finally {
+        await transaction.waitForFirstRead();
+        await this.#turns.endAttempt();
       }
-      await waitForRetry(this.#attemptCount);
+      const conflict = this.#conflict;
+      this.#conflict = undefined;
+      if (!(conflict && (await this.#turns.queueRetry(conflict, deadline)))) await waitForRetry(this.#attemptCount);
     }
   }
 
@@ -112,7 +123,10 @@ export class TransactionRunner {
     request.snapshot ||= await this.#fetchSnapshot();
     request.id = this.#keyDigest ? this.#getIdempotencyId() : `v${request.snapshot}.${randomBytes(12).toString("hex")}`;
     this.#commitTime = performance.now();
-    const { outcome, idReused, conflictKey } = await this.committer.obtainDecision(request);
+    this.#turns.transferTurn(request);
+    const decision = await this.committer.obtainDecision(request);
+    const { outcome, idReused, conflictKey } = decision;
+    if (outcome.reason === "conflict") this.#conflict = decision;
     if (outcome.committed) return this.#buildResult(request.id, outcome.version);
     let message = `${outcome.reason}: transaction ${request.id}, attempt ${this.#attemptCount}`;
     if (conflictKey) message += `: key ${JSON.stringify(conflictKey)} was written after snapshot ${request.snapshot}`;

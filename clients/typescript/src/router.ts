@@ -114,7 +114,7 @@ function checkConfirmation(address: string, request: object, response: unknown):
 /** Sends all calls to one node until it fails. */
 export class Router {
   readonly #transport: Transport;
-  readonly #timeoutMs: number;
+  readonly timeoutMs: number;
   readonly #useDiscovery: boolean;
   readonly #seeds: string[];
   readonly #discoveryTimes = new Map<string, number>();
@@ -134,7 +134,7 @@ export class Router {
     }
     if (!(timeoutMs > 0)) throw new QuireError("invalid_argument", `timeoutMs is ${timeoutMs}; expected a positive number`);
     this.#transport = new Transport(token, caCertificate, getTraceparent);
-    this.#timeoutMs = timeoutMs;
+    this.timeoutMs = timeoutMs;
     this.#useDiscovery = useDiscovery;
     this.#seeds = this.#addresses = this.#gateways = sortByRank([...new Set(endpoints)], () => 0);
     this.#address = this.#getNextAddress("");
@@ -172,13 +172,13 @@ export class Router {
     request: MessageInitShape<Input>,
     { serverWaitMs = 0n, decision, signal, isPaid = false }: RequestOptions = {},
   ): Promise<MessageShape<Output>> {
-    let deadline = performance.now() + this.#timeoutMs + Number(serverWaitMs);
+    let deadline = performance.now() + this.timeoutMs + Number(serverWaitMs);
     // A silent node fails the discovery, so it does not lengthen the wait for the next one.
     let [discoveryTimeoutMs, requestTimeoutMs] = [FIRST_ATTEMPT_TIMEOUT_MS, FIRST_ATTEMPT_TIMEOUT_MS];
     const [silentAddresses, history] = [new Set<string>(), new FailureHistory()];
     for (let address = this.#address, attemptCount = 1; ; attemptCount++) {
       let [startTime, isSent] = [performance.now(), false];
-      const remainingMs = Math.min(Math.max(deadline - startTime, MIN_ATTEMPT_TIMEOUT_MS), this.#timeoutMs);
+      const remainingMs = Math.min(Math.max(deadline - startTime, MIN_ATTEMPT_TIMEOUT_MS), this.timeoutMs);
       let timeoutMs = Math.min(discoveryTimeoutMs, remainingMs);
       try {
         await this.#verifyNode(address, timeoutMs, attemptCount > 1, signal);
@@ -218,10 +218,15 @@ export class Router {
         await (isPaid ? this.payForRetry(attemptCount, deadline, signal) : waitForRetry(attemptCount));
         if (performance.now() >= deadline) {
           const code = error.code === "overloaded" ? "overloaded" : "unavailable";
-          throw new QuireError(code, `no response within ${this.#timeoutMs} ms: ${error.message}`, { cause: error });
+          throw new QuireError(code, `no response within ${this.timeoutMs} ms: ${error.message}`, { cause: error });
         }
       }
     }
+  }
+
+  /** Makes one attempt at an advisory request, and ignores its result. */
+  async sendOnce<Input extends DescMessage>(method: DescMethodUnary<Input>, request: MessageInitShape<Input>, timeoutMs: number): Promise<void> {
+    await this.#transport.sendRequest(this.#address, method, request, { timeoutMs, clusterId: this.#clusterId, lineage: this.#lineage }).catch(() => undefined);
   }
 
   /** Backs off until the budget has paid for an attempt, deadline has passed, or the client is closed. */

@@ -1,10 +1,10 @@
 import { createHash, randomUUID } from "node:crypto";
 
-import type { MessageInitShape } from "@bufbuild/protobuf";
+import { create, type MessageInitShape } from "@bufbuild/protobuf";
 
 import { hasCode, QuireError, validateKey } from "./errors.js";
-import { type ListResult, type ObjectInfo, type ReadRequestSchema, type ReadResponse, StoreService } from "./quire/v1/quire_pb.js";
-import { Renewal } from "./renewal.js";
+import { type ListResult, type ObjectInfo, type ReadRequest, ReadRequestSchema, type ReadResponse, StoreService } from "./quire/v1/quire_pb.js";
+import { attemptRenewal, Renewal } from "./renewal.js";
 import type { Router } from "./router.js";
 
 const PIN_DELAY_MS = 5_000;
@@ -44,7 +44,7 @@ class Pin {
   keepVersion(snapshot: bigint, historySnapshot: bigint, pinTime: number): void {
     this.#renewal ??= new Renewal(() => {
       this.#isRequested = true;
-      return this.router.sendRequest(StoreService.method.pinSnapshot, { pinId: this.#pinId, prefix: this.prefix, snapshot, historySnapshot });
+      return attemptRenewal(this.router.sendRequest(StoreService.method.pinSnapshot, { pinId: this.#pinId, prefix: this.prefix, snapshot, historySnapshot }));
     }, pinTime - performance.now());
   }
 
@@ -135,9 +135,14 @@ export class Snapshot {
     validateKey(target);
   }
 
+  /** @internal */
+  protected fetchResponse(request: ReadRequest): Promise<ReadResponse> {
+    return this.#router.sendRequest(StoreService.method.read, request);
+  }
+
   async #sendRead(request: Pick<MessageInitShape<typeof ReadRequestSchema>, "gets" | "lists">): Promise<ReadResponse> {
     const [snapshot, requestTime] = [this.#version, performance.now()];
-    const response = await this.#router.sendRequest(StoreService.method.read, { ...request, snapshot, historySnapshot: this.#historySnapshot, readTicket: this.#readTicket });
+    const response = await this.fetchResponse(create(ReadRequestSchema, { ...request, snapshot, historySnapshot: this.#historySnapshot, readTicket: this.#readTicket }));
     if (!this.#version) [this.#version, this.#pinTime] = [response.snapshot, requestTime + Math.min(PIN_DELAY_MS, Number(response.readWindowMs) / 6)];
     this.#historySnapshot ||= this.#version;
     if (this.#historySnapshot === FRESH_HISTORY_SNAPSHOT) this.#historySnapshot = response.historySnapshot;

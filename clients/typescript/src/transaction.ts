@@ -1,9 +1,10 @@
 import { create, type MessageInitShape } from "@bufbuild/protobuf";
 
 import { QuireError, validateKey } from "./errors.js";
-import { type CommitRequest, CommitRequestSchema, type WriteSchema } from "./quire/v1/quire_pb.js";
+import { type CommitRequest, CommitRequestSchema, type ReadRequest, type ReadResponse, type WriteSchema } from "./quire/v1/quire_pb.js";
 import type { Router } from "./router.js";
 import { type ReadKind, Snapshot } from "./snapshot.js";
+import type { Turns } from "./turns.js";
 import type { Upload } from "./upload.js";
 
 type Operation = MessageInitShape<typeof WriteSchema>["operation"];
@@ -28,9 +29,11 @@ export class Transaction extends Snapshot {
   readonly #writtenKeys = new Set<string>();
   readonly #writtenPrefixes = new Set<string>();
   #isFinished = false;
+  /** The read that selects the snapshot, unless it has failed. */
+  #firstRead: Promise<ReadResponse> | undefined;
 
   /** @internal The attempts share uploadedKeys, the keys at which one has put an Upload that is not empty. */
-  constructor(router: Router, private readonly uploadedKeys: Set<string>) {
+  constructor(router: Router, private readonly turns: Turns, private readonly uploadedKeys: Set<string>) {
     super(router);
   }
 
@@ -61,6 +64,11 @@ export class Transaction extends Snapshot {
     this.#addWrite({ case: "copy", value: { from, to, recursive, overwrite } }, [to], recursive);
   }
 
+  /** @internal Resolves once no read of this attempt can obtain a turn. */
+  async waitForFirstRead(): Promise<void> {
+    while (this.#firstRead && !(await this.#firstRead.catch(() => undefined)));
+  }
+
   /** @internal */
   finishRequest(): CommitRequest {
     this.#isFinished = true;
@@ -76,6 +84,19 @@ export class Transaction extends Snapshot {
       (kind !== "key" && [...this.#writtenKeys, ...this.#writtenPrefixes].some((key) => key.startsWith(target)));
     if (isWritten) throw new QuireError("invalid_argument", `${JSON.stringify(target)} overlaps a write of this transaction; read it first`);
     this.#reads.set(`${kind} ${target}`, { target: { case: kind, value: target } });
+  }
+
+  /** @internal Concurrent reads wait for the first, since a snapshot from before its turn would be stale. */
+  protected override async fetchResponse(request: ReadRequest): Promise<ReadResponse> {
+    while (!request.snapshot && this.#firstRead) {
+      const first = await this.#firstRead.catch(() => undefined);
+      if (first) [request.snapshot, request.historySnapshot, request.readTicket] = [first.snapshot, first.snapshot, first.readTicket];
+    }
+    if (request.snapshot) return super.fetchResponse(request);
+    return (this.#firstRead = this.turns.sendFirstRead(request).catch((error: unknown) => {
+      this.#firstRead = undefined;
+      throw error;
+    }));
   }
 
   #addWrite(operation: Operation, keys: string[], recursive = false): void {

@@ -6,7 +6,7 @@ import { Readable } from "node:stream";
 import { Checkpoint } from "./checkpoint.js";
 import { hasCode } from "./errors.js";
 import { type FinishUploadResponse, StoreService } from "./quire/v1/quire_pb.js";
-import { Renewal } from "./renewal.js";
+import { attemptRenewal, Renewal } from "./renewal.js";
 import type { Router } from "./router.js";
 import { type BodySource, SourceGuard } from "./source.js";
 
@@ -29,7 +29,7 @@ export class UploadLeases {
   constructor(private readonly router: Router) {}
 
   addLease(firstPart: Uint8Array, leaseMs: bigint): Renewal {
-    const renewal = new Renewal(() => this.router.sendRequest(StoreService.method.renewUpload, { handleOrPart: firstPart }), Number(leaseMs) / 3);
+    const renewal = new Renewal(() => attemptRenewal(this.router.sendRequest(StoreService.method.renewUpload, { handleOrPart: firstPart })), Number(leaseMs) / 3);
     this.#renewals.push(renewal);
     return renewal;
   }

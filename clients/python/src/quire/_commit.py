@@ -2,10 +2,12 @@
 
 import functools
 import random
+import time
 
 from quire._errors import QuireError
 from quire._router import TRANSIENT_CODES, DecisionState, Router
 from quire._shared import SharedCalls
+from quire._turns import MAX_LEASE_TERM_MS
 from quire.v1 import quire_pb2 as pb
 
 
@@ -112,10 +114,16 @@ class Committer:
 
         The loop ends at the latest when the snapshot leaves the conflict window.
         """
-        request.guard_version = request.snapshot
+        request.guard_version, deadline = request.snapshot, time.monotonic() + self._router.timeout
         while True:
             response = self._router.send_request(request, pb.CommitResponse, decision=state)
             if response.HasField("outcome"):
                 return response
+            if response.turn_pending and time.monotonic() >= deadline:
+                message = f"no turn within {self._router.timeout} s: other transactions have leases on the written keys"
+                raise QuireError("overloaded", message)
+            if response.has_newer_write:
+                # The node reserves the keys for this long, which must cover the resend.
+                request.turn_hold_ms = min(2 * request.turn_hold_ms, MAX_LEASE_TERM_MS)
             request.guard_version = max(request.guard_version, response.guard_version)
             request.guard_group, request.turn_ticket = response.guard_group, response.turn_ticket

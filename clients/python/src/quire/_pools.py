@@ -1,5 +1,6 @@
 """The connections of one process."""
 
+import collections
 import contextlib
 import socket
 import ssl
@@ -12,6 +13,7 @@ import httpx
 from quire._errors import QuireError
 
 MIN_POOL_LIFETIME_SECONDS = 1.0
+MAX_IDLE_SECONDS = 30.0
 # Without this limit, a send on a slow link blocks until a third of the socket's buffer is free.
 MAX_UNSENT_BYTES = 32 << 10
 
@@ -26,14 +28,12 @@ def list_socket_options() -> list[tuple[int, int, int]]:
 
 
 class Pool:
-    def __init__(self, tls_context: ssl.SSLContext) -> None:
-        # Each watch occupies a connection, so a connection limit would block commits.
-        limits = httpx.Limits(max_connections=None, keepalive_expiry=30)
-        options = list_socket_options()
-        transport = httpx.HTTPTransport(verify=tls_context, limits=limits, trust_env=False, socket_options=options)
-        self.client = httpx.Client(transport=transport, trust_env=False)
+    """Each httpx transport has one connection. A shared one would poll all its sockets twice for each request."""
+
+    def __init__(self) -> None:
         self.creation_time = time.monotonic()
-        self.request_count = 0
+        # The connections with the times of their last use, in that order.
+        self.idle_connections: collections.deque[tuple[httpx.HTTPTransport, float]] = collections.deque()
 
 
 class ConnectionPools:
@@ -41,42 +41,53 @@ class ConnectionPools:
 
     def __init__(self, tls_context: ssl.SSLContext) -> None:
         self._tls_context = tls_context
+        self._socket_options = list_socket_options()
         self._lock = threading.Lock()
         self._pools_by_address: dict[str, Pool] = {}
-        self._retired_pools: set[Pool] = set()
+        self._open_connections: set[httpx.HTTPTransport] = set()
         self._is_closed = False
 
     def close(self) -> None:
         with self._lock:
             self._is_closed = True
-            pools = [*self._pools_by_address.values(), *self._retired_pools]
-        for pool in pools:
-            pool.client.close()
+            connections = list(self._open_connections)
+        for connection in connections:
+            connection.close()
 
     @contextlib.contextmanager
-    def borrow_pool(self, address: str) -> Iterator[httpx.Client]:
+    def borrow_connection(self, address: str) -> Iterator[httpx.HTTPTransport]:
+        """There is no connection limit, since each watch and each wait for a turn occupies one."""
         with self._lock:
             if self._is_closed:
                 raise QuireError("invalid_argument", "the client is closed")
             if not (pool := self._pools_by_address.get(address)):
-                pool = self._pools_by_address[address] = Pool(self._tls_context)
-            pool.request_count += 1
+                pool = self._pools_by_address[address] = Pool()
+            connection = pool.idle_connections.pop()[0] if pool.idle_connections else self._create_connection()
         has_failed = False
         try:
-            yield pool.client
+            yield connection
         except QuireError as error:
             has_failed = error.code == "unavailable"
             raise
         finally:
-            self._return_pool(address, pool, has_failed)
+            self._return_connection(address, pool, connection, has_failed)
 
-    def _return_pool(self, address: str, pool: Pool, has_failed: bool) -> None:
+    def _create_connection(self) -> httpx.HTTPTransport:
+        limits, options = httpx.Limits(keepalive_expiry=MAX_IDLE_SECONDS), self._socket_options
+        connection = httpx.HTTPTransport(self._tls_context, limits=limits, trust_env=False, socket_options=options)
+        self._open_connections.add(connection)
+        return connection
+
+    def _return_connection(self, address: str, pool: Pool, connection: httpx.HTTPTransport, has_failed: bool) -> None:
+        now, idle, unused_connections = time.monotonic(), pool.idle_connections, []
         with self._lock:
-            pool.request_count -= 1
-            is_old = time.monotonic() - pool.creation_time >= MIN_POOL_LIFETIME_SECONDS
+            is_old = now - pool.creation_time >= MIN_POOL_LIFETIME_SECONDS
             if has_failed and is_old and self._pools_by_address.get(address) is pool:
-                self._retired_pools.add(self._pools_by_address.pop(address))
-            if pool.request_count or pool not in self._retired_pools:
-                return
-            self._retired_pools.remove(pool)
-        pool.client.close()
+                del self._pools_by_address[address]
+            is_retired = self._is_closed or self._pools_by_address.get(address) is not pool
+            idle.append((connection, now))
+            while idle and (is_retired or now - idle[0][1] >= MAX_IDLE_SECONDS):
+                unused_connections.append(idle.popleft()[0])
+            self._open_connections.difference_update(unused_connections)
+        for unused in unused_connections:
+            unused.close()

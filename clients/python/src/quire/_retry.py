@@ -12,6 +12,7 @@ from quire._commit import Committer
 from quire._errors import QuireError
 from quire._router import Router, wait_for_retry
 from quire._transaction import Transaction
+from quire._turns import Turns
 from quire._upload import UploadLeases, upload_body
 from quire.v1 import quire_pb2 as pb
 
@@ -55,6 +56,9 @@ class TransactionRunner:
         self._handles_by_digest: dict[bytes, bytes] = {}
         self._uploads_all_bodies = False
         self._commit_time = math.inf
+        self._turns = Turns(router)
+        # The response to the attempt's commit, if that has had a conflict.
+        self._conflict: pb.CommitResponse | None = None
         self.leases = UploadLeases(router)
 
     def run_transaction(self) -> Result:
@@ -78,7 +82,9 @@ class TransactionRunner:
         uploaded_keys: set[str] = set()
         while True:
             self._attempt_count += 1
-            transaction, request, self._commit_time = Transaction(self._router, uploaded_keys), None, math.inf
+            transaction = Transaction(self._router, self._turns, uploaded_keys)
+            request, self._commit_time, self._conflict = None, math.inf, None
+            self._turns.begin_attempt()
             try:
                 value = self._function(transaction)
                 if inspect.isawaitable(value) or inspect.isgenerator(value):
@@ -103,7 +109,10 @@ class TransactionRunner:
                 deadline = deadline or time.monotonic() + self._retry_timeout
                 if not is_retryable or time.monotonic() >= deadline:
                     raise
-            wait_for_retry(self._attempt_count)
+            finally:
+                self._turns.end_attempt()
+            if not (self._conflict and self._turns.queue_retry(self._conflict, deadline)):
+                wait_for_retry(self._attempt_count)
 
     def _commit_request(self, request: pb.CommitRequest) -> Result:
         if not request.writes:
@@ -113,9 +122,12 @@ class TransactionRunner:
         request.snapshot = request.snapshot or self._fetch_snapshot()
         request.id = self._get_idempotency_id() if self._key_digest else f"v{request.snapshot}.{secrets.token_hex(12)}"
         self._commit_time = time.monotonic()
+        self._turns.transfer_turn(request)
         response = self._committer.obtain_decision(request)
         if response.outcome.committed:
             return Result(request.id, response.outcome.version, self._attempt_count)
+        if response.outcome.reason == "conflict":
+            self._conflict = response
         message = f"{response.outcome.reason}: transaction {request.id}, attempt {self._attempt_count}"
         if response.conflict_key:
             message += f": key {response.conflict_key!r} was written after snapshot {request.snapshot}"

@@ -175,6 +175,11 @@ class Router:
                     code = "overloaded" if error.code == "overloaded" else "unavailable"
                     raise QuireError(code, f"no response within {self.timeout} s: {error.message}") from error
 
+    def send_once(self, request: Message, response_type: type[Message], timeout: float) -> None:
+        """Make one attempt at an advisory request, and ignore its result."""
+        with contextlib.suppress(QuireError):
+            self._transport.send_request(self._address, request, response_type, timeout, self._build_headers())
+
     def refresh_nodes(self) -> None:
         """Make one attempt at a discovery. After a failure, the next one goes to another node."""
         address = self._address

@@ -132,6 +132,9 @@ class Snapshot:
     def _record_read(self, dependency: pb.ReadDependency) -> None:
         """Transaction overrides this hook."""
 
+    def _fetch_response(self, request: pb.ReadRequest) -> pb.ReadResponse:
+        return self._router.send_request(request, pb.ReadResponse)
+
     def _send_read(self, request: pb.ReadRequest) -> pb.ReadResponse:
         if not self._version and os.getpid() != self._creator_pid:
             # Each process would select a different version.
@@ -141,7 +144,7 @@ class Snapshot:
         request.history_snapshot = self._history_snapshot or request.snapshot
         request.read_ticket = self._read_ticket
         request_time = time.monotonic()
-        response = self._router.send_request(request, pb.ReadResponse)
+        response = self._fetch_response(request)
         if not self._version:
             self._version = response.snapshot
             self._pin_time = request_time + min(PIN_DELAY_SECONDS, response.read_window_ms / 1000 / 6)

@@ -6,6 +6,7 @@ from collections.abc import Mapping
 from quire._errors import QuireError
 from quire._router import Router
 from quire._snapshot import Snapshot
+from quire._turns import Turns
 from quire._upload import Upload
 from quire.v1 import quire_pb2 as pb
 
@@ -16,9 +17,10 @@ class Transaction(Snapshot):
     With `recursive`, the keys of a write are prefixes that end with "/".
     """
 
-    def __init__(self, router: Router, uploaded_keys: set[str]) -> None:
+    def __init__(self, router: Router, turns: Turns, uploaded_keys: set[str]) -> None:
         """The attempts share uploaded_keys, the keys at which one has put an Upload that is not empty."""
         super().__init__(router)
+        self._turns = turns
         self._uploaded_keys = uploaded_keys
         self._reads: dict[bytes, pb.ReadDependency] = {}
         self._writes: list[pb.Write] = []
@@ -71,6 +73,9 @@ class Transaction(Snapshot):
         if is_written:
             raise QuireError("invalid_argument", f"{target!r} overlaps a write of this transaction; read it first")
         self._reads[dependency.SerializeToString()] = dependency
+
+    def _fetch_response(self, request: pb.ReadRequest) -> pb.ReadResponse:
+        return super()._fetch_response(request) if request.snapshot else self._turns.send_first_read(request)
 
     def _check_active(self) -> None:
         if self._is_finished:

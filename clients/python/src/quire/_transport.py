@@ -1,6 +1,7 @@
 """Single unary calls of the Connect protocol."""
 
 import contextlib
+import functools
 import math
 import os
 import re
@@ -42,6 +43,7 @@ PATHS_BY_REQUEST_TYPE = {
     for service in schema.services_by_name.values()
     for method in service.methods
 }
+parse_url = functools.lru_cache(maxsize=256)(httpx.URL)
 
 
 class NotSentError(QuireError):
@@ -108,12 +110,12 @@ class Transport:
         """Fail after timeout seconds in which no byte has been sent or received."""
         if traceparent := self._find_traceparent():
             headers = headers | {"traceparent": traceparent}
-        with self._get_pools().borrow_pool(address) as pool:
-            return self._post_request(pool, address, request, response_type, timeout, self._headers | headers)
+        with self._get_pools().borrow_connection(address) as connection:
+            return self._post_request(connection, address, request, response_type, timeout, self._headers | headers)
 
     def _post_request(
         self,
-        pool: httpx.Client,
+        connection: httpx.HTTPTransport,
         address: str,
         request: Message,
         response_type: type[Response],
@@ -125,13 +127,15 @@ class Transport:
             transfer_time = max(len(content) - PROMPT_BYTES, 0) / MIN_BYTES_PER_SECOND
             deadline_ms = math.ceil(min(1000 * (timeout + transfer_time), MAX_DEADLINE_MS))
             start_time = time.monotonic()
-            response = pool.post(
-                f"{self._scheme}://{address}{PATHS_BY_REQUEST_TYPE[request.DESCRIPTOR.full_name]}",
+            http_request = httpx.Request(
+                "POST",
+                parse_url(f"{self._scheme}://{address}{PATHS_BY_REQUEST_TYPE[request.DESCRIPTOR.full_name]}"),
                 content=content,
                 headers=headers | {"Connect-Timeout-Ms": str(deadline_ms)},
-                timeout=timeout,
-                extensions={"sni_hostname": NODE_SERVER_NAME},
+                extensions={"sni_hostname": NODE_SERVER_NAME, "timeout": httpx.Timeout(timeout).as_dict()},
             )
+            with contextlib.closing(connection.handle_request(http_request)) as response:
+                response.read()
             if code := response.headers.get("Quire-Error-Code"):
                 if time.monotonic() - start_time >= deadline_ms / 1000:
                     # The deadline has ended the call, which says nothing about the request.
