@@ -323,26 +323,58 @@ func TestSmallerQueriesDoNotStarveALargeScope(t *testing.T) {
 	})
 }
 
+// moveSegmentToFile publishes version 2 again, with a segment that calls delay before each file operation.
+func (p *testPartition) moveSegmentToFile(t *testing.T, delay func()) {
+	fs := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(errorfs.Op) error {
+		delay()
+		return nil
+	}))
+	err := p.segments[0].WriteFile(fs, "segment")
+	if err == nil {
+		p.segments[0], err = segment.Open(fs, "segment")
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	p.publishFrom(2)
+}
+
 func TestTimeoutOnAStalledDiskIsNotAttributedToTheQuery(t *testing.T) {
 	runWithTwoPartitions(t, func(t *testing.T, f *fixture) {
 		var isStalled atomic.Bool
-		fs := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(errorfs.Op) error {
+		f.partitions[1].moveSegmentToFile(t, func() {
 			if isStalled.Swap(false) {
 				time.Sleep(evaluationTimeout + time.Millisecond)
 			}
-			return nil
-		}))
-		partition := f.partitions[1]
-		err := partition.segments[0].WriteFile(fs, "segment")
-		if err == nil {
-			partition.segments[0], err = segment.Open(fs, "segment")
-		}
-		if err != nil {
-			t.Fatal(err)
-		}
-		partition.publishFrom(2)
+		})
 		isStalled.Store(true)
 		f.checkRefusal(newTextRequest(`"lost red"`), errcode.IndexUnavailable, "disk")
+	})
+}
+
+func TestPartsOfOneSearchDoNotGetEachOtherRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		// Each builder needs three rounds of its workers, and the third would begin after queueTimeout.
+		writes, bounds := map[string]string{"a": "red"}, []string(nil)
+		for index := range 3*nodeCount*getWorkerCount() - 1 {
+			bounds = append(bounds, fmt.Sprintf("b%03d", index))
+			writes[bounds[index]] = "red"
+		}
+		f := newFixture(t, bounds...)
+		f.commitWrites(writes)
+		f.advanceAllPartitions()
+		for _, partition := range f.partitions {
+			var isSlow atomic.Bool
+			partition.moveSegmentToFile(t, func() {
+				if isSlow.Swap(false) {
+					time.Sleep(queueTimeout * 3 / 5)
+				}
+			})
+			isSlow.Store(true)
+		}
+		if response, err := f.coordinators[0].Search(t.Context(), newTextRequest("red")); err != nil || response.Total != uint64(len(writes)) {
+			t.Fatalf("the search returned %v and %v, expected %d matches", response, err, len(writes))
+		}
 	})
 }
 

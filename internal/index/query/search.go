@@ -1,6 +1,10 @@
 package query
 
 import (
+	"sync"
+	"slices"
+	"maps"
+	"iter"
 	"cmp"
 	"context"
 	"errors"
@@ -211,14 +215,50 @@ func (p *part) String() string {
 	return fmt.Sprintf("index partition %d on node %d", p.partitionID, p.builder)
 }
 
+// callParts calls all parts at once. The parts of one builder may then time out in its queues behind each other. So if it has
+// answered one, those that it has refused are called again, one at a time.
 func (s *search) callParts(ctx context.Context, parts []*part, step querypb.Step) error {
 	if len(parts) == 1 {
 		return s.callPart(ctx, parts[0], step)
 	}
+	partCounts := map[topology.NodeID]int{}
+	for _, target := range parts {
+		partCounts[target.builder]++
+	}
+	var mutex sync.Mutex
+	refusedParts := map[topology.NodeID][]*part{}
+	err := callConcurrently(ctx, slices.Values(parts), func(ctx context.Context, target *part) error {
+		err := s.callPart(ctx, target, step)
+		// The hits of a response may already be in the ranking.
+		if !errcode.Has(err, errcode.Overloaded) || target.response != nil {
+			return err
+		}
+		mutex.Lock()
+		defer mutex.Unlock()
+		if refusedParts[target.builder] = append(refusedParts[target.builder], target); len(refusedParts[target.builder]) == partCounts[target.builder] {
+			return err
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return callConcurrently(ctx, maps.Values(refusedParts), func(ctx context.Context, targets []*part) error {
+		for _, target := range targets {
+			if err := s.callPart(ctx, target, step); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+}
+
+// callConcurrently cancels the other calls at the first error.
+func callConcurrently[T any](ctx context.Context, arguments iter.Seq[T], call func(context.Context, T) error) error {
 	calls, callContext := errgroup.WithContext(ctx)
 	calls.SetLimit(maxParallelCalls)
-	for _, target := range parts {
-		calls.Go(func() error { return s.callPart(callContext, target, step) })
+	for argument := range arguments {
+		calls.Go(func() error { return call(callContext, argument) })
 	}
 	return calls.Wait()
 }
