@@ -97,13 +97,28 @@ func (s *partitionState) projectObjectCount() float64 {
 	return float64(s.objectCount + growthHorizonSeconds*s.report.GetEvenGrowthPerSecond())
 }
 
+// projectMeanCount omits the builders that have not measured the growth of a partition yet. Otherwise the first
+// part of a split to report its growth would seem far above the mean, and would split again. It is infinite without a majority of the builders.
+func (p *indexPlanner) projectMeanCount() float64 {
+	projectedCounts, isUnmeasured := make([]float64, len(p.loads)), make([]bool, len(p.loads))
+	for _, partition := range p.partitions {
+		index := partition.builder.index
+		projectedCounts[index] += partition.projectObjectCount()
+		isUnmeasured[index] = isUnmeasured[index] || partition.report == nil || partition.report.EvenGrowthPerSecond == nil
+	}
+	measured, totalCount := filterItems(p.builders, func(m *member) bool { return !isUnmeasured[m.index] }), 0.0
+	for _, m := range measured {
+		totalCount += projectedCounts[m.index]
+	}
+	if 2*len(measured) <= len(p.builders) {
+		return math.Inf(1)
+	}
+	return totalCount / float64(len(measured))
+}
+
 // spreadGrowingPartitions divides each partition that will soon be far above a node's share, while that is still cheap.
 func (p *indexPlanner) spreadGrowingPartitions() {
-	var projectedCount float64
-	for _, partition := range p.partitions {
-		projectedCount += partition.projectObjectCount()
-	}
-	meanCount, maxCount := projectedCount/float64(len(p.builders)), float64(p.maxCount)
+	meanCount, maxCount := p.projectMeanCount(), float64(p.maxCount)
 	partObjectCount := min(max(meanCount/indexPartitionsPerNode, maxCount/growingPartDivisor), maxCount/2)
 	growing := filterItems(p.partitions, func(partition *partitionState) bool {
 		addedCount := partition.projectObjectCount() - float64(partition.objectCount)

@@ -15,6 +15,9 @@ func newSpreadInput(t *testing.T, objectCount, otherCount uint64) (Input, *topol
 	input := newIndexInput(t, append([]uint64{objectCount}, slices.Repeat([]uint64{otherCount}, 11)...)...)
 	report := getFirstIndexReport(input)
 	input.Map.ClusterVersion = uint32(release.ClusterVersion7)
+	for _, health := range input.Health {
+		health.Report.IndexPartitions[0].EvenGrowthPerSecond = new(uint64(0))
+	}
 	report.SplitKey = []byte("a/16/")
 	for index := 1; index < 32; index++ {
 		report.SplitPoints = append(report.SplitPoints, &topologypb.IndexSplitPoint{Key: fmt.Appendf(nil, "a/%02d/", index), LowerFraction: float32(index) / 32})
@@ -44,7 +47,7 @@ func TestGrowingPartitionIsSpreadInOneStep(t *testing.T) {
 		"a small sample": {5000, 15_000, 0},
 	} {
 		input, report := newSpreadInput(t, test.objectCount, 3000)
-		report.EvenGrowthPerSecond, report.AddedObjectCount = test.growthPerSecond, test.objectCount
+		report.EvenGrowthPerSecond, report.AddedObjectCount = &test.growthPerSecond, test.objectCount
 		parts, builderCount := planParts(input)
 		if len(parts) != test.expectedCount || builderCount != test.expectedCount {
 			t.Errorf("%s: %d parts are on %d nodes, expected %d of each", name, len(parts), builderCount, test.expectedCount)
@@ -53,6 +56,21 @@ func TestGrowingPartitionIsSpreadInOneStep(t *testing.T) {
 			if !part.IsBuiltFromStore || part.InheritedObjectCount > 3*test.objectCount/2/uint64(len(parts)) || part.Standby == 0 || part.Standby == part.Builder {
 				t.Errorf("%s: a part is %v", name, part)
 			}
+		}
+	}
+}
+
+func TestPartOfASpreadPartitionIsNotComparedWithUnmeasuredOnes(t *testing.T) {
+	for _, measuredCount := range []int{1, 7} {
+		input, _ := newSpreadInput(t, 20_000, 20_000)
+		for index, partition := range input.Map.IndexPartitions {
+			report := input.Health[partition.Builder].Report.IndexPartitions[0]
+			if report.EvenGrowthPerSecond, report.AddedObjectCount = nil, report.ObjectCount; index < measuredCount {
+				report.EvenGrowthPerSecond = new(uint64(6000))
+			}
+		}
+		if parts, _ := planParts(input); len(parts) > 0 {
+			t.Errorf("with %d measured partitions, the first has the parts %v", measuredCount, parts)
 		}
 	}
 }

@@ -33,8 +33,8 @@ type keyDistribution struct {
 	// middle is nil if the partition has fewer than two keys.
 	middle *topologypb.IndexSplitPoint
 	points []*topologypb.IndexSplitPoint
-	// evenGrowthPerSecond is as in IndexPartitionReport.
-	evenGrowthPerSecond uint64
+	// evenGrowthPerSecond is as in IndexPartitionReport. It is nil after the first sample.
+	evenGrowthPerSecond *uint64
 }
 
 // keySample describes the bindings when the keyDistribution was last found.
@@ -45,10 +45,10 @@ type keySample struct {
 	medianKey              string
 }
 
-func (s *keySample) isOutdated(changeCount, keyCount uint64, wasGrowing bool) bool {
+func (s *keySample) isOutdated(changeCount, keyCount uint64, mayBeGrowing bool) bool {
 	age, threshold := time.Since(s.sampleTime), keyCount/splitKeyChangeDivisor
 	return s.sampleTime.IsZero() || age >= splitKeyInterval && changeCount-s.changeCount > threshold ||
-		age >= growthWindow && (wasGrowing || max(keyCount, s.keyCount)-min(keyCount, s.keyCount) > threshold)
+		age >= growthWindow && (mayBeGrowing || max(keyCount, s.keyCount)-min(keyCount, s.keyCount) > threshold)
 }
 
 // measureEvenGrowth returns twice the lower of the rates at which set has gained keys on the two sides of the sample's median. So it is 0
@@ -91,20 +91,23 @@ func (m *growthMeter) measureGrowth(count uint64, window time.Duration) (growth 
 // sampleKeys keeps the lineage's keyDistribution recent. It has a goroutine of its own, since a merge can take many seconds.
 func (l *lineage) sampleKeys(ctx context.Context) {
 	var previous keySample
-	for wasGrowing := false; ctx.Err() == nil; lifetime.SleepUntilTick(ctx, growthWindow/2) {
+	for mayBeGrowing := false; ctx.Err() == nil; lifetime.SleepUntilTick(ctx, growthWindow/2) {
 		l.mutex.Lock()
 		checkpoint, changeCount := l.tracker.GetNewestCheckpoint(), l.changeCount
 		l.mutex.Unlock()
 		set, now := checkpoint.Bindings, time.Now()
-		if set == nil || !previous.isOutdated(changeCount, set.GetCount(), wasGrowing) {
+		if set == nil || !previous.isOutdated(changeCount, set.GetCount(), mayBeGrowing) {
 			continue
 		}
 		sample := keySample{sampleTime: now, commitTime: now.Add(-l.host.timeline.getLag(checkpoint.Through, now)), changeCount: changeCount, keyCount: set.GetCount()}
-		found := keyDistribution{middle: findMiddlePoint(set), points: findSplitPoints(set), evenGrowthPerSecond: previous.measureEvenGrowth(set, sample.commitTime)}
+		found := keyDistribution{middle: findMiddlePoint(set), points: findSplitPoints(set)}
+		if !previous.sampleTime.IsZero() {
+			found.evenGrowthPerSecond = new(previous.measureEvenGrowth(set, sample.commitTime))
+		}
 		if sample.keyCount > 0 {
 			sample.medianKey = set.FindKeyByRank(sample.keyCount / 2)
 		}
-		previous, wasGrowing = sample, found.evenGrowthPerSecond > 0
+		previous, mayBeGrowing = sample, found.evenGrowthPerSecond == nil || *found.evenGrowthPerSecond > 0
 		l.runLocked(func() {
 			l.distribution = found
 			l.publishSummaryLocked()

@@ -192,7 +192,7 @@ func (p *partition) fillLoad(report *topologypb.IndexPartitionReport, summary *p
 	searchTime, duration := p.searchTime.measureGrowth(uint64(config.Catalog.GetSearchTime(p.id)), searchLoadWindow)
 	report.SearchLoad = float32(float64(searchTime) / float64(max(duration, searchLoadWindow)))
 	maxObjectCount := config.View.GetState().Map.Settings.GetMaxIndexPartitionObjects()
-	if report.SearchLoad >= minReportedSearchLoad || keys.evenGrowthPerSecond*maxReportedGrowthSeconds > maxObjectCount {
+	if report.SearchLoad >= minReportedSearchLoad || report.GetEvenGrowthPerSecond()*maxReportedGrowthSeconds > maxObjectCount {
 		report.SplitPoints = keys.points
 	}
 }

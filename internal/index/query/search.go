@@ -1,14 +1,14 @@
 package query
 
 import (
-	"sync"
-	"slices"
-	"maps"
-	"iter"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"iter"
+	"maps"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 

@@ -3824,8 +3824,8 @@ type IndexPartitionReport struct {
 	Obstacle   IndexObstacle `protobuf:"varint,8,opt,name=obstacle,proto3,enum=quire.internal.topology.IndexObstacle" json:"obstacle,omitempty"`
 	// How long the obstacle has lasted.
 	ObstacleMs uint64 `protobuf:"varint,9,opt,name=obstacle_ms,json=obstacleMs,proto3" json:"obstacle_ms,omitempty"`
-	// The objects per second that recent commits have added, as far as they are spread like the existing ones.
-	EvenGrowthPerSecond uint64 `protobuf:"varint,10,opt,name=even_growth_per_second,json=evenGrowthPerSecond,proto3" json:"even_growth_per_second,omitempty"`
+	// The objects per second that recent commits have added, as far as they are spread like the existing ones. Absent until it is measured.
+	EvenGrowthPerSecond *uint64 `protobuf:"varint,10,opt,name=even_growth_per_second,json=evenGrowthPerSecond,proto3,oneof" json:"even_growth_per_second,omitempty"`
 	// The recent processor time of the partition's searches, as a fraction of what the node allows for all scans.
 	SearchLoad float32 `protobuf:"fixed32,11,opt,name=search_load,json=searchLoad,proto3" json:"search_load,omitempty"`
 	// Ascending points for a split into many parts. Empty unless one of the two fields above is high.
@@ -3928,8 +3928,8 @@ func (x *IndexPartitionReport) GetObstacleMs() uint64 {
 }
 
 func (x *IndexPartitionReport) GetEvenGrowthPerSecond() uint64 {
-	if x != nil {
-		return x.EvenGrowthPerSecond
+	if x != nil && x.EvenGrowthPerSecond != nil {
+		return *x.EvenGrowthPerSecond
 	}
 	return 0
 }
@@ -4667,7 +4667,7 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\tRoundTrip\x12\x19\n" +
 	"\bvoter_id\x18\x01 \x01(\x04R\avoterId\x12\x1d\n" +
 	"\n" +
-	"minimum_ms\x18\x02 \x01(\x02R\tminimumMs\"\x83\x04\n" +
+	"minimum_ms\x18\x02 \x01(\x02R\tminimumMs\"\xa3\x04\n" +
 	"\x14IndexPartitionReport\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12!\n" +
 	"\fobject_count\x18\x02 \x01(\x04R\vobjectCount\x12\x1b\n" +
@@ -4680,12 +4680,13 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"stateBytes\x12B\n" +
 	"\bobstacle\x18\b \x01(\x0e2&.quire.internal.topology.IndexObstacleR\bobstacle\x12\x1f\n" +
 	"\vobstacle_ms\x18\t \x01(\x04R\n" +
-	"obstacleMs\x123\n" +
+	"obstacleMs\x128\n" +
 	"\x16even_growth_per_second\x18\n" +
-	" \x01(\x04R\x13evenGrowthPerSecond\x12\x1f\n" +
+	" \x01(\x04H\x00R\x13evenGrowthPerSecond\x88\x01\x01\x12\x1f\n" +
 	"\vsearch_load\x18\v \x01(\x02R\n" +
 	"searchLoad\x12K\n" +
-	"\fsplit_points\x18\f \x03(\v2(.quire.internal.topology.IndexSplitPointR\vsplitPoints\"J\n" +
+	"\fsplit_points\x18\f \x03(\v2(.quire.internal.topology.IndexSplitPointR\vsplitPointsB\x19\n" +
+	"\x17_even_growth_per_second\"J\n" +
 	"\x0fIndexSplitPoint\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12%\n" +
 	"\x0elower_fraction\x18\x02 \x01(\x02R\rlowerFraction\"=\n" +
@@ -4853,6 +4854,7 @@ func file_internal_cluster_topology_topologypb_topology_proto_init() {
 		(*TokenChange_OwnerImport)(nil),
 		(*TokenChange_AdoptedFingerprint)(nil),
 	}
+	file_internal_cluster_topology_topologypb_topology_proto_msgTypes[29].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

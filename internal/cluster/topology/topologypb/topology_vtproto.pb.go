@@ -1230,12 +1230,15 @@ func (m *IndexPartitionReport) CloneVT() *IndexPartitionReport {
 	r.StateBytes = m.StateBytes
 	r.Obstacle = m.Obstacle
 	r.ObstacleMs = m.ObstacleMs
-	r.EvenGrowthPerSecond = m.EvenGrowthPerSecond
 	r.SearchLoad = m.SearchLoad
 	if rhs := m.SplitKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.SplitKey = tmpBytes
+	}
+	if rhs := m.EvenGrowthPerSecond; rhs != nil {
+		tmpVal := *rhs
+		r.EvenGrowthPerSecond = &tmpVal
 	}
 	if rhs := m.SplitPoints; rhs != nil {
 		tmpContainer := make([]*IndexSplitPoint, len(rhs))
@@ -5014,8 +5017,8 @@ func (m *IndexPartitionReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i--
 		dAtA[i] = 0x5d
 	}
-	if m.EvenGrowthPerSecond != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EvenGrowthPerSecond))
+	if m.EvenGrowthPerSecond != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.EvenGrowthPerSecond))
 		i--
 		dAtA[i] = 0x50
 	}
@@ -6857,8 +6860,8 @@ func (m *IndexPartitionReport) SizeVT() (n int) {
 	if m.ObstacleMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ObstacleMs))
 	}
-	if m.EvenGrowthPerSecond != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.EvenGrowthPerSecond))
+	if m.EvenGrowthPerSecond != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.EvenGrowthPerSecond))
 	}
 	if m.SearchLoad != 0 {
 		n += 5
@@ -16688,7 +16691,7 @@ func (m *IndexPartitionReport) UnmarshalVT(dAtA []byte) error {
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field EvenGrowthPerSecond", wireType)
 			}
-			m.EvenGrowthPerSecond = 0
+			var v uint64
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -16698,11 +16701,12 @@ func (m *IndexPartitionReport) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.EvenGrowthPerSecond |= uint64(b&0x7F) << shift
+				v |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
+			m.EvenGrowthPerSecond = &v
 		case 11:
 			if wireType != 5 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SearchLoad", wireType)
@@ -27226,7 +27230,7 @@ func (m *IndexPartitionReport) UnmarshalVTUnsafe(dAtA []byte) error {
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field EvenGrowthPerSecond", wireType)
 			}
-			m.EvenGrowthPerSecond = 0
+			var v uint64
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -27236,11 +27240,12 @@ func (m *IndexPartitionReport) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.EvenGrowthPerSecond |= uint64(b&0x7F) << shift
+				v |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
+			m.EvenGrowthPerSecond = &v
 		case 11:
 			if wireType != 5 {
 				return fmt.Errorf("proto: wrong wireType = %d for field SearchLoad", wireType)
