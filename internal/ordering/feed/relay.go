@@ -28,8 +28,8 @@ const (
 	// A subscription ends after subscriptionTimeout or maxUnrenewedBytes without a renewal.
 	subscriptionTimeout = 4 * time.Second
 	maxUnrenewedBytes   = 8 << 20
-	// maxRetainedSpanCount bounds the buffer that a subscriber keeps between frames.
-	maxRetainedSpanCount = 4096
+	// maxRetainedWriteCount bounds the buffer that a subscriber keeps between frames.
+	maxRetainedWriteCount = 4096
 )
 
 // decidedEntry is the input of a relay: the commits of one log entry.
@@ -73,14 +73,14 @@ type subscriber struct {
 	// filterMask and sliceMask are 0 except while a commit is routed to this subscriber.
 	filterMask uint64
 	sliceMask  object.SliceMask
-	// pendingSpans cover the writes of the pending frame into filters that are not deferred. isPrompted is set if one overlaps promptRanges.
-	pendingSpans []keyspace.Range
-	isPrompted   bool
+	// pendingWrites are those into filters that are not deferred. hasHotWrite is set if one is in hotFolders.
+	pendingWrites []pendingWrite
+	hasHotWrite   bool
+	hotFolders    hotFolders
 
 	frameTime, renewalTime time.Time
 	// wasAdvancing is set if the last frame advanced the version.
 	wasAdvancing   bool
-	promptRanges   keyspace.RangeSet
 	isEager        bool
 	awaitedVersion keyspace.Version
 	unrenewedBytes int
@@ -110,9 +110,8 @@ func (r *relay) handleRequest(request *feedpb.SubscribeRequest, now time.Time) {
 		}
 		r.replaceFilters(own, request)
 	}
-	own.renewalTime, own.unrenewedBytes, own.awaitedVersion, own.isEager = now, 0, request.AwaitedVersion, request.IsEager
-	own.promptRanges = topology.DecodeRangeSet(request.PromptRanges)
-	own.isPrompted = slices.ContainsFunc(own.pendingSpans, own.promptRanges.Overlaps)
+	own.renewalTime, own.unrenewedBytes, own.awaitedVersion = now, 0, request.AwaitedVersion
+	own.isEager = request.IsEager || len(request.PromptRanges) > 0
 }
 
 // replaceFilters requires that the pending frame of s is empty. It makes that frame due, as a confirmation.
@@ -154,13 +153,13 @@ func (r *relay) needsBundles() bool {
 func (r *relay) routeEntry(entry decidedEntry) {
 	for position, commit := range entry.commits {
 		r.version = commit.Version
-		r.addRecipients(r.index.fullRoutes, keyspace.FullRange, commit.Content)
+		r.addRecipients(r.index.fullRoutes, keyspace.FullRange, commit.Content, entry.commits[0].Version)
 		if r.index.rangeCount > 0 {
 			spans := entry.getSpans()
 			for spanIndex := spans.firstSpans[position]; spanIndex < spans.firstSpans[position+1]; spanIndex++ {
 				span := spans.getSpan(int(spanIndex))
 				for _, routes := range r.index.findSegments(span) {
-					r.addRecipients(routes, span, commit.Content)
+					r.addRecipients(routes, span, commit.Content, entry.commits[0].Version)
 				}
 			}
 		}
@@ -173,7 +172,7 @@ func (r *relay) routeEntry(entry decidedEntry) {
 }
 
 // addRecipients routes the current commit, whose bundle may write into span, to routes.
-func (r *relay) addRecipients(routes []*route, span keyspace.Range, bundle []byte) {
+func (r *relay) addRecipients(routes []*route, span keyspace.Range, bundle []byte, entryStart keyspace.Version) {
 	if len(routes) == 0 {
 		return
 	}
@@ -190,7 +189,8 @@ func (r *relay) addRecipients(routes []*route, span keyspace.Range, bundle []byt
 			if s.filterMask&route.filterMask == 0 {
 				s.pendingCommitCount++
 			}
-			s.pendingSpans, s.isPrompted = append(s.pendingSpans, span), s.isPrompted || s.promptRanges.Overlaps(span)
+			folder := keyspace.GetFolder(span.Start)
+			s.pendingWrites, s.hasHotWrite = append(s.pendingWrites, pendingWrite{folder, entryStart}), s.hotFolders.recordWrite(folder) || s.hasHotWrite
 		}
 		s.filterMask, s.sliceMask = s.filterMask|route.filterMask, s.sliceMask|sliceMask
 	}
@@ -221,11 +221,11 @@ func (r *relay) skipTo(version keyspace.Version) {
 }
 
 func (s *subscriber) beginFrame(after keyspace.Version) {
-	if cap(s.pendingSpans) > maxRetainedSpanCount {
-		s.pendingSpans = nil
+	if cap(s.pendingWrites) > maxRetainedWriteCount {
+		s.pendingWrites = nil
 	}
-	clear(s.pendingSpans)
-	s.after, s.pendingEntries, s.pendingCommitCount, s.pendingSpans, s.isPrompted = after, nil, 0, s.pendingSpans[:0], false
+	clear(s.pendingWrites)
+	s.after, s.pendingEntries, s.pendingCommitCount, s.pendingWrites, s.hasHotWrite = after, nil, 0, s.pendingWrites[:0], false
 }
 
 // getFrameInterval returns the time from the last frame to the pending one of s.
@@ -233,7 +233,7 @@ func (r *relay) getFrameInterval(s *subscriber) time.Duration {
 	isAdvancing := r.version > s.after
 	switch {
 	case isAdvancing && s.awaitedVersion > s.after,
-		s.isPrompted || s.pendingCommitCount > 0 && s.isEager,
+		s.hasHotWrite || s.pendingCommitCount > 0 && s.isEager,
 		s.pendingCommitCount >= fullFrameCommitCount || len(s.pendingEntries) >= fullFrameBytes:
 		return 0
 	case s.pendingCommitCount > 0:
@@ -264,6 +264,11 @@ func (r *relay) takeFrames(now time.Time) (frames []outgoingFrame, nextDelay tim
 func (s *subscriber) finishFrame(through keyspace.Version, now time.Time) *feedpb.Frame {
 	frame := &feedpb.Frame{SubscriptionId: s.id, Generation: s.generation, After: s.after, Through: through, Entries: s.pendingEntries}
 	s.frameTime, s.wasAdvancing, s.unrenewedBytes = now, through > frame.After, s.unrenewedBytes+len(s.pendingEntries)
+	var awaitedVersion keyspace.Version
+	if s.awaitedVersion > s.after {
+		awaitedVersion = s.awaitedVersion
+	}
+	s.hotFolders = s.hotFolders.recordFrame(s.pendingWrites, awaitedVersion, now)
 	s.beginFrame(through)
 	return frame
 }

@@ -2,6 +2,7 @@ package feed
 
 import (
 	"context"
+	"fmt"
 	"runtime"
 	"slices"
 	"sync/atomic"
@@ -110,13 +111,6 @@ func TestFramesAreSpacedUnlessAReaderWaits(t *testing.T) {
 			f.publishCommit("a/x")
 		}
 		f.requireCurrentPage(Request{}, fullFrameCommitCount, 0)
-		f.publishCommit("a/x")
-		prompt := Request{PromptRanges: keyspace.NewRangeSet(keyspace.NewPrefixRange("a/x"))}
-		f.requireCurrentPage(prompt, 1, 0)
-		f.publishCommit("a/y")
-		f.requireCurrentPage(prompt, 1, commitInterval)
-		f.publishCommit("a/x")
-		f.requireCurrentPage(prompt, 1, 0)
 		f.publishCommit("a/y")
 		f.requireCurrentPage(Request{IsEager: true}, 1, 0)
 		f.requireCurrentPage(Request{}, 0, progressInterval)
@@ -126,6 +120,32 @@ func TestFramesAreSpacedUnlessAReaderWaits(t *testing.T) {
 		if added := countRequests(fetchMethod.GetName()) - fetchCount; added != 0 {
 			t.Errorf("the subscriber sent %d fetches, expected 0", added)
 		}
+	})
+}
+
+func TestCommitsIntoAnAwaitedFolderAreSentUnasked(t *testing.T) {
+	runStreamTest(t, func(_ *testing.T, f *streamFixture) {
+		awaitCommit := func() {
+			f.publishCommit("a/cold/x")
+			f.publishCommit("a/hot/x")
+			f.requireCurrentPage(Request{AwaitedVersion: f.version}, 2, 0)
+		}
+		requireDelay := func(key string, expectedDelay time.Duration) {
+			t.Helper()
+			f.publishCommit(key)
+			f.requireCurrentPage(Request{}, 1, expectedDelay)
+		}
+		awaitCommit()
+		requireDelay("a/cold/x", commitInterval)
+		for range maxHotFrameCount {
+			requireDelay("a/hot/y", 0)
+			time.Sleep(commitInterval / 2)
+		}
+		requireDelay("a/hot/y", commitInterval/2)
+
+		awaitCommit()
+		f.requireCurrentPage(Request{}, 0, progressInterval)
+		requireDelay("a/hot/y", commitInterval)
 	})
 }
 
@@ -150,8 +170,8 @@ func (f *streamFixture) setRelayBlocked(isBlocked bool) {
 
 // awaitCommits teaches the subscriber that its demands take no time.
 func (f *streamFixture) awaitCommits() {
-	for range 500 {
-		f.publishCommit("a/x")
+	for index := range 500 {
+		f.publishCommit(fmt.Sprintf("a/%d/x", index))
 		f.requireCurrentPage(Request{AwaitedVersion: f.version}, 1, 0)
 	}
 }
