@@ -9,6 +9,9 @@ const (
 	// Writes are spaced by the median call duration, up to maxMedianDuration, divided by pacingDivisor.
 	pacingDivisor     = 16
 	maxMedianDuration = 16 * time.Millisecond
+	// Above minMedianDuration that share grows in proportion to the median, up to 1/slowPacingDivisor. Slow calls
+	// suggest a network on which packets are expensive, and wait for a read round anyway.
+	slowPacingDivisor = 4
 	// peerPacingDivisor applies to the requests of a node. Its lookups run beside a read round, which takes longer.
 	peerPacingDivisor = 2
 	// Calls of under minMedianDuration are not paced by under a millisecond, since an imprecise timer would slow them by more.
@@ -60,7 +63,8 @@ func (p *writePacer) reserveWrite() time.Duration {
 	if p == nil {
 		return 0
 	}
-	interval := time.Duration(p.medianDuration.Load()) / p.divisor
+	median := time.Duration(p.medianDuration.Load())
+	interval := max(median/p.divisor, median*median/maxMedianDuration/slowPacingDivisor)
 	if interval < min(minMedianDuration/p.divisor, time.Millisecond) {
 		return 0
 	}

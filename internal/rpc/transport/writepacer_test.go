@@ -26,10 +26,10 @@ func TestOnlyDenseStreamsOfSlowCallsArePaced(t *testing.T) {
 		maxWriteCount                           int64
 		path                                    string
 	}{
-		"dense and slow":               {10 * time.Millisecond, 50 * time.Microsecond, 2 * maxMedianDuration / pacingDivisor, callCount / 8, ClientPath},
-		"dense and slow between nodes": {10 * time.Millisecond, 500 * time.Microsecond, maxMedianDuration/peerPacingDivisor + maxMedianDuration/pacingDivisor, callCount / 8, PeerPath},
+		"dense and slow":               {10 * time.Millisecond, 50 * time.Microsecond, 2 * maxMedianDuration / slowPacingDivisor, callCount / 32, ClientPath},
+		"dense and slow between nodes": {10 * time.Millisecond, 500 * time.Microsecond, maxMedianDuration/peerPacingDivisor + maxMedianDuration/slowPacingDivisor, callCount / 8, PeerPath},
 		"dense and fast":               {time.Millisecond, 50 * time.Microsecond, 0, callCount, ClientPath},
-		"sparse and slow":              {10 * time.Millisecond, 2 * time.Millisecond, 0, callCount, ClientPath},
+		"sparse and slow":              {10 * time.Millisecond, 4 * time.Millisecond, 0, callCount, ClientPath},
 	} {
 		runWithFixture(t, func(t *testing.T, f *fixture) {
 			customMethod.Handle(f.server, func(_ context.Context, request *testMessage) (*testMessage, error) {
