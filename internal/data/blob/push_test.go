@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/object"
+	"github.com/palisade-docs/quire/internal/cluster/environment/environmenttest"
+	"github.com/palisade-docs/quire/internal/rpc/hedge"
 )
 
 func TestNodeWithoutBatchesFetchesAtOnce(t *testing.T) {
@@ -14,6 +16,26 @@ func TestNodeWithoutBatchesFetchesAtOnce(t *testing.T) {
 		batch, startTime := f.putSmallBatch(1, 1), time.Now()
 		if f.requireBatches(2, batch); time.Since(startTime) > 0 {
 			t.Errorf("the fetch took %v on a network without delay, expected 0", time.Since(startTime))
+		}
+	})
+}
+
+func TestStalledHolderDelaysASmallFetchByOneHedge(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := newFixture(t, 3, newGroup(1, 2, 1, 2))
+		batch := f.putSmallBatch(1, 1)
+		for range 500 {
+			f.requireBatches(3, batch)
+		}
+		for _, id := range []uint64{1, 2} {
+			f.Network.SetBlocked(environmenttest.GetAddress(id), environmenttest.GetAddress(3), true)
+			for range 10 {
+				startTime := time.Now()
+				if f.requireBatches(3, batch); time.Since(startTime) > 2*hedge.MinDelay {
+					t.Fatalf("with holder %d stalled, the fetch took %v, expected at most %v", id, time.Since(startTime), 2*hedge.MinDelay)
+				}
+			}
+			f.Network.SetBlocked(environmenttest.GetAddress(id), environmenttest.GetAddress(3), false)
 		}
 	})
 }

@@ -26,6 +26,8 @@ const (
 	maxAwaitedBatches    = 8
 	maxLocationsPerFetch = 4096
 	maxParallelGroups    = 16
+	// A fetch of fewer bundles gets its part of readAllowance, since a read probably waits for it.
+	fullAllowanceBundleCount = 256
 )
 
 // GetBundles returns the bundles in the order of refs, as object.OpenBundle does for ranges. It tries the local
@@ -168,7 +170,8 @@ func (c *Client) fetchBundles(ctx context.Context, refs []object.BundleRef, rang
 		c.metrics.fetchedBundles.Add(float64(len(indexesByGroup[groupID])))
 		for indexes := range slices.Chunk(indexesByGroup[groupID], maxLocationsPerFetch) {
 			fetch := &bundleFetch{groupID: groupID, refs: refs, ranges: ranges, indexes: indexes, bundles: bundles, remainingBytes: remainingBytes, allowsBulk: allowsBulk && position == 0, budget: c.fetchedBatches}
-			fetchers.Go(func() error { return c.readFromHolders(ctx, groupID, readAllowance, fetch.readFromHolder) })
+			allowance := readAllowance * time.Duration(min(len(indexes), fullAllowanceBundleCount)) / fullAllowanceBundleCount
+			fetchers.Go(func() error { return c.readFromHolders(ctx, groupID, allowance, fetch.readFromHolder) })
 		}
 	}
 	return fetchers.Wait()
