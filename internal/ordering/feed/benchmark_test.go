@@ -13,9 +13,15 @@ import (
 	"github.com/palisade-docs/quire/internal/ordering/feed/feedpb"
 )
 
-// BenchmarkRouteCommit times the serial work of one of four relays of 48 nodes, for a commit into two stripes.
+// BenchmarkRouteCommit times the work of one partition of one of four relays of 1,000 nodes, for a commit into two stripes.
 func BenchmarkRouteCommit(b *testing.B) {
-	const stripeCount, nodeCount, relayCount, readerCount, commitCount, entryCommitCount = 10_000, 48, 4, 4, 50_000, 100
+	for _, partitionCount := range []uint64{1, 2, 4} {
+		b.Run(fmt.Sprintf("partitions=%d", partitionCount), func(b *testing.B) { routeCommits(b, partitionCount) })
+	}
+}
+
+func routeCommits(b *testing.B, partitionCount uint64) {
+	const stripeCount, nodeCount, relayCount, readerCount, commitCount, entryCommitCount = 50_000, 1000, 4, 4, 50_000, 100
 	random, r, now := rand.New(rand.NewPCG(1, 1)), newRelay(new(atomic.Int64)), time.Unix(1e9, 0)
 	getStripe := func(index int) keyspace.Range {
 		return keyspace.NewPrefixRange(fmt.Sprintf("tenant-%03d/a-folder/with-a-subfolder/and-another-%05d/", index/100, index))
@@ -25,10 +31,11 @@ func BenchmarkRouteCommit(b *testing.B) {
 		id := random.IntN(nodeCount)
 		ranges[id] = append(ranges[id], getStripe(index/readerCount))
 	}
-	for id := range uint64(nodeCount / relayCount) {
+	for id := range nodeCount / relayCount / partitionCount {
 		filter := &feedpb.Filter{Ranges: topology.EncodeRangeSet(keyspace.NewRangeSet(ranges[id]...))}
 		r.handleRequest(&feedpb.SubscribeRequest{NodeId: id, Generation: 1, Filters: []*feedpb.Filter{filter}, NeedsBundles: true}, now)
 	}
+	r.totalCount.Store(nodeCount / relayCount)
 	server, entries := NewServer(), make([]decidedEntry, commitCount)
 	for index := range entries {
 		var bundleSlices []object.Slice
@@ -46,9 +53,10 @@ func BenchmarkRouteCommit(b *testing.B) {
 		if r.routeEntry(entries[index%commitCount]); index%entryCommitCount > 0 {
 			continue
 		}
+		now = now.Add(time.Millisecond)
 		frames, _ := r.takeFrames(now)
 		for _, outgoing := range frames {
-			entryBufferPool.Put(new(outgoing.frame.Entries[:0]))
+			compressEntries(outgoing.frame)
 			r.handleRequest(&feedpb.SubscribeRequest{NodeId: outgoing.nodeID}, now)
 		}
 	}

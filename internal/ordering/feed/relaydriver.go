@@ -14,10 +14,10 @@ import (
 const (
 	// maxQueuedRequestCount bounds the subscription requests that await a driver. Further ones are dropped.
 	maxQueuedRequestCount = 4096
-	// A voter has a partition for each processor, up to maxPartitionCount.
+	// A voter has a partition for every second processor, up to maxPartitionCount. The others remain for consensus.
 	maxPartitionCount = 8
 	// Runs of partitionIDCount node ids share a partition. Each partition searches for every write, so a small cluster uses one.
-	partitionIDCount = 64
+	partitionIDCount = 32
 )
 
 // relayDriver connects the relay of one partition of a voter's subscribers to the network and the clock.
@@ -34,7 +34,7 @@ type relayDriver struct {
 // StartRelay pushes the commits of s to the nodes that subscribe, until stop is called.
 func (s *Server) StartRelay(env environment.Environment, log Log, findBundles BundleCache) (stop func()) {
 	tasks, subscriberCount := lifetime.NewGroup(), new(atomic.Int64)
-	drivers := make([]*relayDriver, min(runtime.GOMAXPROCS(0), maxPartitionCount))
+	drivers := make([]*relayDriver, min(max(1, runtime.GOMAXPROCS(0)/2), maxPartitionCount))
 	for index := range drivers {
 		drivers[index] = &relayDriver{
 			env: env, relay: newRelay(subscriberCount), source: s, log: log, findBundles: findBundles, requests: make(chan *feedpb.SubscribeRequest, maxQueuedRequestCount),

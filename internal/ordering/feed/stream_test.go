@@ -354,7 +354,7 @@ func TestTailContinuesAcrossAChangeOfRelay(t *testing.T) {
 }
 
 func TestBlockedPartitionDelaysNoOther(t *testing.T) {
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(4))
 	synctest.Test(t, func(t *testing.T) {
 		const blockedID, otherID = 2, partitionIDCount + 2
 		cluster := environmenttest.NewCluster(t, &topologypb.ClusterMap{Nodes: []*topologypb.Node{{Id: 1, IsVoter: true}, {Id: blockedID}, {Id: otherID}}})
