@@ -53,7 +53,7 @@ func (l *fakeLog) update(change func()) {
 }
 
 func (l *fakeLog) ReadPage(ctx context.Context, request feed.Request) (feed.Page, error) {
-	ranges, after, awaitedVersion := request.Ranges, request.After, min(request.AwaitedVersion, request.After+1)
+	ranges, after, awaitedVersion := request.Ranges, request.After, min(request.Demand.MaxVersion, request.After+1)
 	l.mutex.Lock()
 	l.fetchCount++
 	l.mutex.Unlock()

@@ -109,16 +109,13 @@ func (r *Replica) pollAndApply(ctx context.Context) error {
 func (r *Replica) pollFeed(ctx context.Context) (changejournal.Block, feed.Page, error) {
 	pollContext, cancel := context.WithCancel(ctx)
 	defer cancel()
-	awaitedVersion, promptRanges := r.progress.beginPoll(cancel)
+	demand := r.progress.beginPoll(cancel)
 	block := changejournal.Block{Ranges: r.ranges.Load().tracked, After: r.progress.getApplied()}
 	if len(block.Ranges) == 0 {
 		<-pollContext.Done()
 		return block, feed.Page{}, errPollSuperseded
 	}
-	page, err := r.feed.ReadPage(pollContext, feed.Request{
-		Ranges: r.getFeedRanges(block.Ranges), After: block.After, AwaitedVersion: awaitedVersion,
-		IsEager: r.isEager(), PromptRanges: promptRanges, PromptAdded: r.progress.promptSignal,
-	})
+	page, err := r.feed.ReadPage(pollContext, feed.Request{Ranges: r.getFeedRanges(block.Ranges), After: block.After, Demand: demand, IsEager: r.isEager()})
 	switch {
 	case err == nil:
 		if r.feedFloor.Load() != r.getLastRetainedVersion() {

@@ -9,33 +9,20 @@ import (
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
-	"github.com/palisade-docs/quire/internal/base/lifetime"
+	"github.com/palisade-docs/quire/internal/ordering/feed"
 )
-
-// With more than maxPromptCount prompts, the replica requests every commit without delay.
-const maxPromptCount = 32
 
 // progress publishes the applied version to waiting reads, and their demand to the feed poll.
 type progress struct {
 	applied atomic.Uint64
-	// promptSignal reports a prompt outside pollPromptRanges.
-	promptSignal lifetime.Signal
 
 	mutex   sync.Mutex
 	waiters waiterHeap
 	// urgentCount is the number of urgent waiters.
 	urgentCount int
-	prompts     map[*prompt]struct{}
-	// cancelPoll ends the current read of the feed. isPollUrgent and pollPromptRanges describe its demand.
-	cancelPoll       context.CancelFunc
-	isPollUrgent     bool
-	pollPromptRanges keyspace.RangeSet
-}
-
-// prompt is a wait for a commit into keyRange. It has no effect once ended is closed.
-type prompt struct {
-	keyRange keyspace.Range
-	ended    <-chan struct{}
+	// cancelPoll ends the current read of the feed. pollVersion is the lowest version that it demands, or 0.
+	cancelPoll  context.CancelFunc
+	pollVersion keyspace.Version
 }
 
 type waiter struct {
@@ -90,8 +77,7 @@ func (p *progress) removeWaiter(w *waiter) {
 }
 
 // waitForVersion reports whether the applied version reaches version before timeout passes or ctx
-// ends. The first urgent waiter replaces an idle poll with one that returns on any progress, and
-// all others share that poll.
+// ends. An urgent waiter replaces the current poll, unless that demands its version or a lower one.
 func (p *progress) waitForVersion(ctx context.Context, version keyspace.Version, timeout time.Duration, isUrgent bool) bool {
 	p.mutex.Lock()
 	if isReached := p.getApplied() >= version; isReached || timeout <= 0 {
@@ -101,7 +87,7 @@ func (p *progress) waitForVersion(ctx context.Context, version keyspace.Version,
 	own := &waiter{version: version, isUrgent: isUrgent, reached: make(chan struct{}), startTime: time.Now()}
 	heap.Push(&p.waiters, own)
 	if isUrgent {
-		if p.urgentCount++; !p.isPollUrgent {
+		if p.urgentCount++; p.pollVersion == 0 || version < p.pollVersion {
 			p.cancelPollLocked()
 		}
 	}
@@ -125,33 +111,17 @@ func (p *progress) waitForVersion(ctx context.Context, version keyspace.Version,
 	return p.getApplied() >= version
 }
 
-// beginPoll registers the cancellation of a new poll, and returns its demand. See feed.Request.
-func (p *progress) beginPoll(cancel context.CancelFunc) (awaitedVersion keyspace.Version, promptRanges keyspace.RangeSet) {
+// beginPoll registers the cancellation of a new poll, and returns its demand.
+func (p *progress) beginPoll(cancel context.CancelFunc) (demand feed.Demand) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	for _, w := range p.waiters {
 		if w.isUrgent {
-			awaitedVersion = max(awaitedVersion, w.version)
+			demand = demand.Merge(feed.Demand{MinVersion: w.version, MaxVersion: w.version})
 		}
 	}
-	p.promptSignal.Clear()
-	p.cancelPoll, p.isPollUrgent, p.pollPromptRanges = cancel, p.urgentCount > 0, p.getPromptRangesLocked()
-	return awaitedVersion, p.pollPromptRanges
-}
-
-func (p *progress) getPromptRangesLocked() keyspace.RangeSet {
-	if len(p.prompts) > maxPromptCount {
-		return keyspace.RangeSet{keyspace.FullRange}
-	}
-	var ranges []keyspace.Range
-	for waiting := range p.prompts {
-		select {
-		case <-waiting.ended:
-		default:
-			ranges = append(ranges, waiting.keyRange)
-		}
-	}
-	return keyspace.NewRangeSet(ranges...)
+	p.cancelPoll, p.pollVersion = cancel, demand.MinVersion
+	return demand
 }
 
 // interruptPoll ends the current poll, so that the next one sees changed ranges.

@@ -209,7 +209,6 @@ func newReplica(env environment.Environment, directory string, options Options) 
 	r.backfills.Store(&backfillState{})
 	r.loadDifferenceRecord()
 	r.retained.replica, r.sweeper.replica = r, r
-	r.progress.promptSignal, r.progress.prompts = lifetime.NewSignal(), map[*prompt]struct{}{}
 	return r
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/ordering/feed"
 )
 
 func TestBackloggedReplicaRefusesOnlyReadsThatWouldWait(t *testing.T) {
@@ -67,6 +68,27 @@ func TestWaitersEndAtTheirVersionOrTimeout(t *testing.T) {
 		waiters.Wait()
 		if len(p.waiters) != 0 || p.urgentCount != 0 {
 			t.Errorf("%d waiters remain, and urgentCount is %d", len(p.waiters), p.urgentCount)
+		}
+	})
+}
+
+func TestOnlyALowerDemandReplacesThePoll(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var p progress
+		isCanceled := false
+		cancelPoll := func() { isCanceled = true }
+		p.beginPoll(cancelPoll)
+		for _, step := range []struct {
+			version            uint64
+			expectedIsCanceled bool
+			expectedDemand     feed.Demand
+		}{{5, true, feed.Demand{MinVersion: 5, MaxVersion: 5}}, {7, false, feed.Demand{MinVersion: 5, MaxVersion: 7}}, {3, true, feed.Demand{MinVersion: 3, MaxVersion: 7}}} {
+			isCanceled = false
+			go p.waitForVersion(t.Context(), step.version, time.Second, true)
+			synctest.Wait()
+			if demand := p.beginPoll(cancelPoll); isCanceled != step.expectedIsCanceled || demand != step.expectedDemand {
+				t.Errorf("after step %+v, isCanceled is %v and the demand %+v", step, isCanceled, demand)
+			}
 		}
 	})
 }

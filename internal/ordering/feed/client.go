@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"slices"
@@ -18,7 +19,7 @@ import (
 )
 
 const (
-	// A relay is silent after awaitedTimeout without a frame if something waits, and otherwise when its next frame is
+	// A relay is silent after awaitedTimeout without a frame if a read waits, and otherwise when its next frame is
 	// overdue by overdueTimeout.
 	awaitedTimeout = 2 * progressInterval
 	overdueTimeout = 200 * time.Millisecond
@@ -30,23 +31,26 @@ const (
 	maxWindowBytes = 32 << 20
 )
 
+// Demand spans the versions for which reads wait. They may not be decided yet. It is zero if none waits.
+type Demand struct{ MinVersion, MaxVersion keyspace.Version }
+
+// Merge returns the demand of the reads of both.
+func (d Demand) Merge(other Demand) Demand {
+	return Demand{min(cmp.Or(d.MinVersion, other.MinVersion), cmp.Or(other.MinVersion, d.MinVersion)), max(d.MaxVersion, other.MaxVersion)}
+}
+
 // Request asks for the commits above After that write into Ranges.
 type Request struct {
 	Ranges keyspace.RangeSet
 	After  keyspace.Version
-	// AwaitedVersion is the highest version for which a read waits, or 0.
-	AwaitedVersion keyspace.Version
-	// PromptRanges are where something waits for a commit whose version is not known.
-	PromptRanges keyspace.RangeSet
+	Demand Demand
 	// IsEager asks for each commit in Ranges without delay, although nothing waits for it yet.
 	IsEager bool
-	// A value from PromptAdded ends the wait for a frame with an empty page. Unlike a cancellation, it abandons no fetch.
-	PromptAdded <-chan struct{}
 	// A wait for frames continues until they reach minThrough, or for awaitedTimeout.
 	minThrough keyspace.Version
 }
 
-func (r Request) isAwaiting() bool { return r.AwaitedVersion > r.After }
+func (r Request) isAwaiting() bool { return r.Demand.MaxVersion > r.After }
 
 // streamResult is the outcome of a read of the stream.
 type streamResult int
@@ -164,11 +168,11 @@ func (c *Client) readStreamOrHedge(ctx context.Context, request Request) (Page, 
 		if index == 0 {
 			// The frames of a relay that lags would otherwise cancel each hedge.
 			request := request
-			request.minThrough = request.AwaitedVersion
+			request.minThrough = request.Demand.MinVersion
 			page, result := c.readStream(ctx, &c.replicaReader, request, maxAttachedBytes)
 			return answer{page, result}, ctx.Err()
 		}
-		fetched, err := c.fetcher.askVoter(ctx, voters[index-1], request)
+		fetched, err := c.fetcher.askVoter(ctx, voters[index-1], request, request.Demand.MinVersion)
 		if fetched.err != nil {
 			return answer{result: resultGap}, nil
 		}
@@ -248,7 +252,6 @@ func (c *Client) waitForFrame(ctx context.Context, own *reader, request Request)
 	c.mutex.Unlock()
 	select {
 	case <-own.awaitedFrame:
-	case <-request.PromptAdded:
 	case <-timer.C:
 	case <-ctx.Done():
 	}
@@ -270,7 +273,7 @@ func (c *Client) getFrameTimeout(own *reader, request Request) time.Duration {
 		return 0
 	case c.isSilent && own.isDeferred:
 		return progressInterval
-	case request.isAwaiting() || len(request.PromptRanges) > 0:
+	case request.isAwaiting():
 		return awaitedTimeout
 	case c.subscription.isIdle:
 		return keepaliveInterval + overdueTimeout

@@ -62,7 +62,7 @@ func TestCongestedRelayCausesFewTimeouts(t *testing.T) {
 				compressEntries(frame)
 				client.handleFrame(frame)
 			})
-			request := Request{Ranges: keyspace.RangeSet{keyspace.FullRange}, After: version, AwaitedVersion: version + 1}
+			request := Request{Ranges: keyspace.RangeSet{keyspace.FullRange}, After: version, Demand: newDemand(version + 1)}
 			if _, result := client.readStream(t.Context(), &client.replicaReader, request, maxAttachedBytes); result == resultFailure {
 				timeoutCount++
 			} else if version < timeoutBurstCount {

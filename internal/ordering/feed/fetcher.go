@@ -10,6 +10,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/cluster/environment"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/ordering/feed/feedpb"
@@ -62,7 +63,8 @@ func (f *fetcher) fetchPage(ctx context.Context, read Request, hasRelayFailed bo
 		allowance = catchUpAllowance
 	}
 	answer, err := hedge.Run(ctx, &f.hedges, len(voters), allowance, func(ctx context.Context, index int) (voterAnswer, error) {
-		return f.askVoter(ctx, voters[index], read)
+		// The replica applies nothing meanwhile, and the demanded versions may never be decided.
+		return f.askVoter(ctx, voters[index], read, min(read.Demand.MaxVersion, read.After+1))
 	})
 	if err != nil {
 		return Page{}, errcode.New(errcode.Unavailable, "no voter serves the feed after version %d: %v", read.After, err)
@@ -80,11 +82,10 @@ type voterAnswer struct {
 	err     error
 }
 
-// askVoter fetches the next page from one voter. It fails if that voter is behind.
-func (f *fetcher) askVoter(ctx context.Context, id topology.NodeID, read Request) (voterAnswer, error) {
+// askVoter fetches the next page from one voter, which waits for awaitedVersion. It fails if that voter is behind.
+func (f *fetcher) askVoter(ctx context.Context, id topology.NodeID, read Request, awaitedVersion keyspace.Version) (voterAnswer, error) {
 	after, knownVersion := read.After, f.env.View.GetState().Watermarks.Version
-	// The next version serves every waiter, since the page ends at the voter's newest.
-	request := &feedpb.FetchRequest{After: after, AwaitedVersion: min(read.AwaitedVersion, after+1), NeedsBundles: id != f.env.NodeID}
+	request := &feedpb.FetchRequest{After: after, AwaitedVersion: awaitedVersion, NeedsBundles: id != f.env.NodeID}
 	response, err := f.callVoter(ctx, id, request, f.nameRanges(read.Ranges))
 	switch {
 	case err != nil:

@@ -184,7 +184,7 @@ func (m *streamModel) sendRequest(relayID topology.NodeID, request *feedpb.Subsc
 func (m *streamModel) readPage(reader *modelReader, stepCount int) {
 	read, source := Request{Ranges: reader.ranges, After: reader.after}, m.sources[reader.stream.nodeID]
 	if !reader.cursor.isDeferred {
-		read.AwaitedVersion, read.PromptRanges = m.server.version*m.random.Uint64N(2), m.drawRanges()[:m.random.IntN(2)]
+		read.Demand = newDemand((m.server.version + m.random.Uint64N(3)) * m.random.Uint64N(2))
 	}
 	wasRegistered := slices.Contains(reader.stream.cursors, &reader.cursor)
 	if request := reader.stream.moveCursor(&reader.cursor, read, source, m.now); request != nil {

@@ -14,7 +14,7 @@ import (
 // See journal/feed-stream.md for the measurements behind the intervals.
 const (
 	// A frame follows the previous one after commitInterval if it has a commit that is not deferred, after
-	// progressInterval if either of them advances the version, and otherwise after keepaliveInterval.
+	// progressInterval if either of them advances the version or a read waits, and otherwise after keepaliveInterval.
 	commitInterval    = 20 * time.Millisecond
 	progressInterval  = 50 * time.Millisecond
 	keepaliveInterval = time.Second
@@ -82,7 +82,7 @@ type subscriber struct {
 	// wasAdvancing is set if the last frame advanced the version.
 	wasAdvancing   bool
 	isEager        bool
-	awaitedVersion keyspace.Version
+	demand         Demand
 	unrenewedBytes int
 }
 
@@ -110,7 +110,7 @@ func (r *relay) handleRequest(request *feedpb.SubscribeRequest, now time.Time) {
 		}
 		r.replaceFilters(own, request)
 	}
-	own.renewalTime, own.unrenewedBytes, own.awaitedVersion = now, 0, request.AwaitedVersion
+	own.renewalTime, own.unrenewedBytes, own.demand = now, 0, Demand{request.MinAwaitedVersion, request.AwaitedVersion}
 	own.isEager = request.IsEager || len(request.PromptRanges) > 0
 }
 
@@ -230,15 +230,15 @@ func (s *subscriber) beginFrame(after keyspace.Version) {
 
 // getFrameInterval returns the time from the last frame to the pending one of s.
 func (r *relay) getFrameInterval(s *subscriber) time.Duration {
-	isAdvancing := r.version > s.after
+	isAdvancing, isAwaited := r.version > s.after, s.demand.MaxVersion > s.after
 	switch {
-	case isAdvancing && s.awaitedVersion > s.after,
+	case isAdvancing && isAwaited && r.version >= s.demand.MinVersion,
 		s.hasHotWrite || s.pendingCommitCount > 0 && s.isEager,
 		s.pendingCommitCount >= fullFrameCommitCount || len(s.pendingEntries) >= fullFrameBytes:
 		return 0
 	case s.pendingCommitCount > 0:
 		return min(max(commitInterval, time.Duration(r.totalCount.Load())*subscriberInterval), progressInterval)
-	case isAdvancing || s.wasAdvancing:
+	case isAdvancing || s.wasAdvancing || isAwaited:
 		return progressInterval
 	default:
 		return keepaliveInterval
@@ -265,8 +265,8 @@ func (s *subscriber) finishFrame(through keyspace.Version, now time.Time) *feedp
 	frame := &feedpb.Frame{SubscriptionId: s.id, Generation: s.generation, After: s.after, Through: through, Entries: s.pendingEntries}
 	s.frameTime, s.wasAdvancing, s.unrenewedBytes = now, through > frame.After, s.unrenewedBytes+len(s.pendingEntries)
 	var awaitedVersion keyspace.Version
-	if s.awaitedVersion > s.after {
-		awaitedVersion = s.awaitedVersion
+	if s.demand.MaxVersion > s.after && through >= s.demand.MinVersion {
+		awaitedVersion = s.demand.MaxVersion
 	}
 	s.hotFolders = s.hotFolders.recordFrame(s.pendingWrites, awaitedVersion, now)
 	s.beginFrame(through)

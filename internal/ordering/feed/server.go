@@ -206,7 +206,7 @@ func (s *Server) poll(ctx context.Context, request *feedpb.FetchRequest, ranges 
 		if err != nil {
 			return nil, err
 		}
-		if advanced == nil || response.IsTruncated || len(response.Commits) > 0 || response.Through >= request.AwaitedVersion {
+		if advanced == nil || response.IsTruncated || response.Through >= request.AwaitedVersion {
 			return response, nil
 		}
 		select {

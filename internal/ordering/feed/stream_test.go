@@ -106,7 +106,7 @@ func TestFramesAreSpacedUnlessAReaderWaits(t *testing.T) {
 		f.publishCommit("z/x")
 		f.requireCurrentPage(Request{}, 0, progressInterval)
 		f.publishCommit("z/x")
-		f.requireCurrentPage(Request{AwaitedVersion: f.version}, 0, 0)
+		f.requireCurrentPage(Request{Demand: newDemand(f.version)}, 0, 0)
 		for range fullFrameCommitCount {
 			f.publishCommit("a/x")
 		}
@@ -128,7 +128,7 @@ func TestCommitsIntoAnAwaitedFolderAreSentUnasked(t *testing.T) {
 		awaitCommit := func() {
 			f.publishCommit("a/cold/x")
 			f.publishCommit("a/hot/x")
-			f.requireCurrentPage(Request{AwaitedVersion: f.version}, 2, 0)
+			f.requireCurrentPage(Request{Demand: newDemand(f.version)}, 2, 0)
 		}
 		requireDelay := func(key string, expectedDelay time.Duration) {
 			t.Helper()
@@ -149,20 +149,56 @@ func TestCommitsIntoAnAwaitedFolderAreSentUnasked(t *testing.T) {
 	})
 }
 
-func TestSilentRelayIsReplaced(t *testing.T) {
-	for timeout, request := range map[time.Duration]Request{awaitedTimeout: {PromptRanges: subscribedRanges}, progressInterval + overdueTimeout: {}} {
-		runStreamTest(t, func(_ *testing.T, f *streamFixture) {
-			f.publishCommit("a/x")
-			f.readPage(Request{})
-			f.setRelayBlocked(true)
-			f.publishCommit("a/x")
-			f.requireCurrentPage(request, 1, timeout)
-			f.requireCurrentPage(Request{}, 0, 0)
-			f.publishCommit("a/x")
-			f.requireCurrentPage(Request{}, 1, commitInterval)
-		})
-	}
+func TestDemandForAFutureVersionCostsOneFrame(t *testing.T) {
+	runStreamTest(t, func(t *testing.T, f *streamFixture) {
+		const entryCount = 5
+		countMessages := func() [3]uint64 {
+			return [3]uint64{countRequests(subscribeMethod.GetName()), countRequests(frameMethod.GetName()), countRequests(fetchMethod.GetName())}
+		}
+		before, demand, done := countMessages(), newDemand(f.version+entryCount), make(chan struct{})
+		go func() {
+			defer close(done)
+			if page, elapsed := f.readPage(Request{Demand: demand}); page.Through != demand.MaxVersion || elapsed != entryCount*time.Millisecond {
+				t.Errorf("the page ends at version %d after %v, expected %d at its decision", page.Through, elapsed, demand.MaxVersion)
+			}
+		}()
+		for range entryCount {
+			time.Sleep(time.Millisecond)
+			f.publishCommit("z/x")
+		}
+		<-done
+		if actual, expected := countMessages(), [3]uint64{before[0] + 1, before[1] + 1, before[2]}; actual != expected {
+			t.Errorf("the counts of requests, frames and fetches are %v, expected %v", actual, expected)
+		}
+	})
 }
+
+func TestVersionThatIsNeverDecidedDelaysNoOtherAndKeepsTheRelay(t *testing.T) {
+	runStreamTest(t, func(_ *testing.T, f *streamFixture) {
+		const futureVersion = 100
+		for range 20 {
+			f.readPage(Request{Demand: newDemand(futureVersion)})
+			f.requireRelay(ownRelayID)
+		}
+		f.publishCommit("a/x")
+		f.requireCurrentPage(Request{Demand: Demand{f.version, futureVersion}}, 1, 0)
+	})
+}
+
+func TestSilentRelayIsReplaced(t *testing.T) {
+	runStreamTest(t, func(_ *testing.T, f *streamFixture) {
+		f.publishCommit("a/x")
+		f.readPage(Request{})
+		f.setRelayBlocked(true)
+		f.publishCommit("a/x")
+		f.requireCurrentPage(Request{}, 1, progressInterval+overdueTimeout)
+		f.requireCurrentPage(Request{}, 0, 0)
+		f.publishCommit("a/x")
+		f.requireCurrentPage(Request{}, 1, commitInterval)
+	})
+}
+
+func newDemand(version keyspace.Version) Demand { return Demand{version, version} }
 
 func (f *streamFixture) setRelayBlocked(isBlocked bool) {
 	f.cluster.Network.SetBlocked(environmenttest.GetAddress(ownRelayID), environmenttest.GetAddress(subscriberID), isBlocked)
@@ -172,7 +208,7 @@ func (f *streamFixture) setRelayBlocked(isBlocked bool) {
 func (f *streamFixture) awaitCommits() {
 	for index := range 500 {
 		f.publishCommit(fmt.Sprintf("a/%d/x", index))
-		f.requireCurrentPage(Request{AwaitedVersion: f.version}, 1, 0)
+		f.requireCurrentPage(Request{Demand: newDemand(f.version)}, 1, 0)
 	}
 }
 
@@ -190,7 +226,7 @@ func TestStalledRelayDelaysAWaitingReaderByOneHedge(t *testing.T) {
 			f.setRelayBlocked(true)
 			for startTime := time.Now(); time.Since(startTime) < stallDuration; time.Sleep(time.Millisecond) {
 				f.publishCommit("a/x")
-				if page, elapsed := f.readPage(Request{AwaitedVersion: f.version}); page.Through != f.version || elapsed > hedge.MinDelay {
+				if page, elapsed := f.readPage(Request{Demand: newDemand(f.version)}); page.Through != f.version || elapsed > hedge.MinDelay {
 					t.Fatalf("the page ends at version %d after %v, expected %d within %v", page.Through, elapsed, f.version, hedge.MinDelay)
 				}
 			}
@@ -220,22 +256,7 @@ func TestFramesOfALaggingRelayDoNotPostponeTheHedge(t *testing.T) {
 				testLog{}.publishCommit(lagging, laggingVersion, "a/x")
 			}
 		})
-		f.requireCurrentPage(Request{AwaitedVersion: f.version}, lagCount, hedge.MinDelay)
-	})
-}
-
-func TestNewPromptsDoNotPostponeTheReplacementOfARelay(t *testing.T) {
-	runStreamTest(t, func(t *testing.T, f *streamFixture) {
-		f.setRelayBlocked(true)
-		f.publishCommit("a/x")
-		promptAdded, tasks := lifetime.NewSignal(), lifetime.NewGroup()
-		defer tasks.Stop()
-		tasks.StartPeriodic(7*time.Millisecond, func(context.Context) { promptAdded.Send() })
-		for startTime := time.Now(); f.after < f.version; {
-			if f.readPage(Request{PromptRanges: subscribedRanges, PromptAdded: promptAdded}); time.Since(startTime) > awaitedTimeout {
-				t.Fatalf("the reader is at version %d after %v, expected %d", f.after, time.Since(startTime), f.version)
-			}
-		}
+		f.requireCurrentPage(Request{Demand: newDemand(f.version)}, lagCount, hedge.MinDelay)
 	})
 }
 
@@ -326,7 +347,7 @@ func TestAddedRangeCausesAGapOnlyForItsReader(t *testing.T) {
 func TestOnlyTheFirstRequestOfAGenerationHasFilters(t *testing.T) {
 	stream, own, now := &subscription{}, &cursor{}, time.Unix(1e9, 0)
 	for version := range keyspace.Version(5) {
-		request := stream.moveCursor(own, Request{Ranges: subscribedRanges, AwaitedVersion: version + 1}, streamSource{relayID: 1}, now)
+		request := stream.moveCursor(own, Request{Ranges: subscribedRanges, Demand: newDemand(version + 1)}, streamSource{relayID: 1}, now)
 		if request == nil || (len(request.Filters) > 0) != (version == 0) {
 			t.Errorf("request %d is %v", version, request)
 		}
@@ -372,7 +393,7 @@ func TestBlockedPartitionDelaysNoOther(t *testing.T) {
 			client, version := NewClient(cluster.Environments[id], nil), keyspace.Version(index+2)
 			_, _ = client.ReadPage(t.Context(), Request{Ranges: subscribedRanges, After: version - 1})
 			testLog{}.publishCommit(server, version, "a/x")
-			page, result := client.readStream(t.Context(), &client.replicaReader, Request{Ranges: subscribedRanges, After: version - 1, AwaitedVersion: version}, maxAttachedBytes)
+			page, result := client.readStream(t.Context(), &client.replicaReader, Request{Ranges: subscribedRanges, After: version - 1, Demand: newDemand(version)}, maxAttachedBytes)
 			if (result == resultPage && page.Through == version) != (id == otherID) {
 				t.Errorf("node %d read %+v with result %d", id, page, result)
 			}

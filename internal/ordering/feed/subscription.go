@@ -31,9 +31,8 @@ type cursor struct {
 	generation uint64
 	start      keyspace.Version
 	// These are the demand of the last read.
-	awaitedVersion keyspace.Version
-	promptRanges   keyspace.RangeSet
-	isEager        bool
+	demand  Demand
+	isEager bool
 }
 
 // streamSource identifies where frames come from. Frames of different sources never share a window.
@@ -71,8 +70,7 @@ type subscription struct {
 	// These describe what the relay was last told.
 	requestTime, filterTime time.Time
 	isEager                 bool
-	awaitedVersion          keyspace.Version
-	promptRanges            keyspace.RangeSet
+	demand                  Demand
 	unrenewedBytes          int
 }
 
@@ -129,24 +127,21 @@ func (s *subscription) moveCursor(own *cursor, read Request, source streamSource
 		s.source = source
 		s.restartStream()
 	}
-	own.after, own.readTime, own.awaitedVersion, own.promptRanges, own.isEager = read.After, now, read.AwaitedVersion, read.PromptRanges, read.IsEager
+	own.after, own.readTime, own.demand, own.isEager = read.After, now, read.Demand, read.IsEager
 	s.updateFilters(own, read.Ranges, now)
 	s.trimWindow()
 
 	needsFilters := s.confirmedGeneration != s.generation && now.Sub(s.filterTime) >= s.filterInterval
-	isDue := needsFilters || now.Sub(s.requestTime) >= renewalInterval || s.unrenewedBytes >= renewalBytes || read.IsEager && !s.isEager ||
-		read.AwaitedVersion > max(s.through, read.After, s.awaitedVersion) || len(read.PromptRanges.Subtract(s.promptRanges)) > 0
-	if !isDue {
+	// The relay sends every version of the last demand at once.
+	hasNewDemand := read.Demand.MaxVersion > max(s.through, read.After) && read.Demand.Merge(s.demand) != s.demand
+	if !needsFilters && !hasNewDemand && now.Sub(s.requestTime) < renewalInterval && s.unrenewedBytes < renewalBytes && (s.isEager || !read.IsEager) {
 		return nil
 	}
-	s.requestTime, s.unrenewedBytes, s.awaitedVersion, s.promptRanges, s.isEager = now, 0, 0, nil, false
+	s.requestTime, s.unrenewedBytes, s.demand, s.isEager = now, 0, Demand{}, false
 	for reader := range s.iterateCursors {
-		s.awaitedVersion, s.promptRanges = max(s.awaitedVersion, reader.awaitedVersion), s.promptRanges.Union(reader.promptRanges)
-		s.isEager = s.isEager || reader.isEager
+		s.demand, s.isEager = s.demand.Merge(reader.demand), s.isEager || reader.isEager
 	}
-	request := &feedpb.SubscribeRequest{
-		NodeId: s.nodeID, SubscriptionId: s.id, AwaitedVersion: s.awaitedVersion, PromptRanges: topology.EncodeRangeSet(s.promptRanges), IsEager: s.isEager,
-	}
+	request := &feedpb.SubscribeRequest{NodeId: s.nodeID, SubscriptionId: s.id, MinAwaitedVersion: s.demand.MinVersion, AwaitedVersion: s.demand.MaxVersion, IsEager: s.isEager}
 	if needsFilters {
 		s.filterTime, s.filterInterval = now, min(max(progressInterval, 4*s.filterInterval), renewalInterval)
 		s.setFilters(request)

@@ -26,7 +26,7 @@ type FetchRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Ranges []*topologypb.KeyRange `protobuf:"bytes,1,rep,name=ranges,proto3" json:"ranges,omitempty"`
 	After  uint64                 `protobuf:"varint,2,opt,name=after,proto3" json:"after,omitempty"`
-	// If above `after`, the voter delays an empty page until it has decided this version, or a timeout.
+	// If above `after`, the voter delays the page until it has decided this version, or a timeout.
 	AwaitedVersion uint64 `protobuf:"varint,3,opt,name=awaited_version,json=awaitedVersion,proto3" json:"awaited_version,omitempty"`
 	NeedsBundles   bool   `protobuf:"varint,5,opt,name=needs_bundles,json=needsBundles,proto3" json:"needs_bundles,omitempty"`
 	// Unless ranges_id is 0, the voter retains ranges under these two, and a request without ranges refers to them.
@@ -268,11 +268,12 @@ type SubscribeRequest struct {
 	Generation   uint64    `protobuf:"varint,7,opt,name=generation,proto3" json:"generation,omitempty"`
 	Filters      []*Filter `protobuf:"bytes,3,rep,name=filters,proto3" json:"filters,omitempty"`
 	NeedsBundles bool      `protobuf:"varint,4,opt,name=needs_bundles,json=needsBundles,proto3" json:"needs_bundles,omitempty"`
-	// The relay delays no progress until a frame has reached this version.
-	AwaitedVersion uint64 `protobuf:"varint,5,opt,name=awaited_version,json=awaitedVersion,proto3" json:"awaited_version,omitempty"`
-	// The relay delays no commit into these ranges, until the next request.
+	// The relay sends each advance at once that reaches min_awaited_version, until a frame has reached awaited_version.
+	MinAwaitedVersion uint64 `protobuf:"varint,9,opt,name=min_awaited_version,json=minAwaitedVersion,proto3" json:"min_awaited_version,omitempty"`
+	AwaitedVersion    uint64 `protobuf:"varint,5,opt,name=awaited_version,json=awaitedVersion,proto3" json:"awaited_version,omitempty"`
+	// Release 0.6.0 names the folders for which a turn waits. They count as is_eager.
 	PromptRanges []*topologypb.KeyRange `protobuf:"bytes,6,rep,name=prompt_ranges,json=promptRanges,proto3" json:"prompt_ranges,omitempty"`
-	// The same for all filters that are not deferred.
+	// The relay delays no commit into a filter that is not deferred, until the next request.
 	IsEager       bool `protobuf:"varint,8,opt,name=is_eager,json=isEager,proto3" json:"is_eager,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -341,6 +342,13 @@ func (x *SubscribeRequest) GetNeedsBundles() bool {
 		return x.NeedsBundles
 	}
 	return false
+}
+
+func (x *SubscribeRequest) GetMinAwaitedVersion() uint64 {
+	if x != nil {
+		return x.MinAwaitedVersion
+	}
+	return 0
 }
 
 func (x *SubscribeRequest) GetAwaitedVersion() uint64 {
@@ -527,7 +535,7 @@ const file_internal_ordering_feed_feedpb_feed_proto_rawDesc = "" +
 	"\x06Filter\x129\n" +
 	"\x06ranges\x18\x01 \x03(\v2!.quire.internal.topology.KeyRangeR\x06ranges\x12\x1f\n" +
 	"\vis_deferred\x18\x02 \x01(\bR\n" +
-	"isDeferred\"\xdc\x02\n" +
+	"isDeferred\"\x8c\x03\n" +
 	"\x10SubscribeRequest\x12\x17\n" +
 	"\anode_id\x18\x01 \x01(\x04R\x06nodeId\x12'\n" +
 	"\x0fsubscription_id\x18\x02 \x01(\x06R\x0esubscriptionId\x12\x1e\n" +
@@ -535,7 +543,8 @@ const file_internal_ordering_feed_feedpb_feed_proto_rawDesc = "" +
 	"generation\x18\a \x01(\x04R\n" +
 	"generation\x125\n" +
 	"\afilters\x18\x03 \x03(\v2\x1b.quire.internal.feed.FilterR\afilters\x12#\n" +
-	"\rneeds_bundles\x18\x04 \x01(\bR\fneedsBundles\x12'\n" +
+	"\rneeds_bundles\x18\x04 \x01(\bR\fneedsBundles\x12.\n" +
+	"\x13min_awaited_version\x18\t \x01(\x04R\x11minAwaitedVersion\x12'\n" +
 	"\x0fawaited_version\x18\x05 \x01(\x04R\x0eawaitedVersion\x12F\n" +
 	"\rprompt_ranges\x18\x06 \x03(\v2!.quire.internal.topology.KeyRangeR\fpromptRanges\x12\x19\n" +
 	"\bis_eager\x18\b \x01(\bR\aisEager\"\xec\x01\n" +

@@ -125,6 +125,7 @@ func (m *SubscribeRequest) CloneVT() *SubscribeRequest {
 	r.SubscriptionId = m.SubscriptionId
 	r.Generation = m.Generation
 	r.NeedsBundles = m.NeedsBundles
+	r.MinAwaitedVersion = m.MinAwaitedVersion
 	r.AwaitedVersion = m.AwaitedVersion
 	r.IsEager = m.IsEager
 	if rhs := m.Filters; rhs != nil {
@@ -469,6 +470,11 @@ func (m *SubscribeRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MinAwaitedVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MinAwaitedVersion))
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.IsEager {
 		i--
 		if m.IsEager {
@@ -801,6 +807,9 @@ func (m *SubscribeRequest) SizeVT() (n int) {
 	}
 	if m.IsEager {
 		n += 2
+	}
+	if m.MinAwaitedVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.MinAwaitedVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1570,6 +1579,25 @@ func (m *SubscribeRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsEager = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinAwaitedVersion", wireType)
+			}
+			m.MinAwaitedVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinAwaitedVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2568,6 +2596,25 @@ func (m *SubscribeRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsEager = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MinAwaitedVersion", wireType)
+			}
+			m.MinAwaitedVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MinAwaitedVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
