@@ -48,6 +48,9 @@ func (s *session) sendReadInTurn(ctx context.Context, options *routing.Options, 
 		defer s.client.activity.addActiveCount(1)()
 	}
 	if s.turn.holdMs == 0 || s.version != 0 || len(request.Lists) == 0 || !isWholeListing(request.Lists[0]) {
+		if request.ReadOnly {
+			return sendRequest(ctx, s.client, options, api.Read.AsDeferrable().Call, request)
+		}
 		return sendRequest(ctx, s.client, options, api.Read.Call, request)
 	}
 	request.TurnHoldMs, request.TurnRetry, request.TurnId = s.turn.holdMs, s.turn.isRetry, rand.Uint32()

@@ -230,7 +230,7 @@ func TestCallLimitAffectsOneConnection(t *testing.T) {
 		requireNoError(t, callEcho(t.Context(), f.peer, nil))
 		connection := f.peer.connections[LaneRead].Load()
 		for range maxCallsPerConnection {
-			_, err := connection.startCall(customMethod.info.id, rawPayload(nil), 0)
+			_, err := connection.startCall(customMethod.info, rawPayload(nil), 0)
 			requireNoError(t, err)
 		}
 		requireError(t, callEcho(t.Context(), f.peer, nil), errcode.Overloaded, ErrNotSent)

@@ -215,7 +215,7 @@ func (c *clientConnection) waitUntilDialed(ctx context.Context) error {
 }
 
 // startCall queues a request. After an error nothing was queued.
-func (c *clientConnection) startCall(methodID uint32, request encoder, requestBytes int) (*outgoingCall, error) {
+func (c *clientConnection) startCall(method methodInfo, request encoder, requestBytes int) (*outgoingCall, error) {
 	c.mutex.Lock()
 	if c.closeCause != nil {
 		c.mutex.Unlock()
@@ -224,10 +224,13 @@ func (c *clientConnection) startCall(methodID uint32, request encoder, requestBy
 	call := c.allocateCallLocked()
 	c.calls[call.id] = call
 	mode := selectFlushMode(len(c.calls))
+	if mode == flushBatched && method.isDeferrable {
+		mode = flushShared
+	}
 	c.expectBytesLocked()
 	c.mutex.Unlock()
 
-	header := frameHeader{kind: getRequestKind(request), callID: call.id, methodID: methodID}
+	header := frameHeader{kind: getRequestKind(request), callID: call.id, methodID: method.id}
 	if err := c.queue.enqueue(header, request, requestBytes, overflowFail, mode); err != nil {
 		c.removeCall(call.id)
 		return nil, err

@@ -48,6 +48,7 @@ type methodInfo struct {
 	spanNames  *tracing.CallNames
 
 	isRepeatable         bool
+	isDeferrable         bool
 	hasResponseAdmission bool
 	hasReceiverTimeout   bool
 	hasOptionalPayload   bool

@@ -110,7 +110,7 @@ func (p *Peer) call(ctx context.Context, method methodInfo, request encoder) ([]
 		}
 		if err == nil {
 			payload, payloadBytes := connection.addTrailer(ctx, trace, request, requestBytes)
-			call, err = connection.startCallWithinBudget(ctx, method.id, payload, payloadBytes)
+			call, err = connection.startCallWithinBudget(ctx, method, payload, payloadBytes)
 			// A request that finds the send queue full stays metered, since its retry waits for the link.
 			meter.addCall(connection)
 		}

@@ -15,7 +15,7 @@ func (r requestReservation) Release() { r.budget.Release(r.byteCount) }
 
 // startCallWithinBudget is startCall that first waits for the connection's requestBudget, if it has one, and then for a
 // short queue if the shared budget is exceeded. A larger request waits for all of requestBudget. Closing the connection ends both waits.
-func (c *clientConnection) startCallWithinBudget(ctx context.Context, methodID uint32, request encoder, requestBytes int) (call *outgoingCall, err error) {
+func (c *clientConnection) startCallWithinBudget(ctx context.Context, method methodInfo, request encoder, requestBytes int) (call *outgoingCall, err error) {
 	if byteCount := min(int64(requestBytes), c.requestBudget.capacity); byteCount > maxUnchargedPeerBytes {
 		c.addWaitingCalls(1)
 		defer c.addWaitingCalls(-1)
@@ -25,12 +25,12 @@ func (c *clientConnection) startCallWithinBudget(ctx context.Context, methodID u
 		defer c.queue.releaseWhenWritten(requestReservation{c.requestBudget, byteCount})
 	}
 	if !c.queue.sharedBudget.isExceeded() {
-		return c.startCall(methodID, request, requestBytes)
+		return c.startCall(method, request, requestBytes)
 	}
 	c.addWaitingCalls(1)
 	defer c.addWaitingCalls(-1)
 	err = c.queue.runWhenShort(ctx, func() (err error) {
-		call, err = c.startCall(methodID, request, requestBytes)
+		call, err = c.startCall(method, request, requestBytes)
 		return err
 	})
 	return call, err

@@ -35,6 +35,8 @@ const (
 	flushBatched
 	// flushDeferred is flushDirect once maxDeferredBytes are queued, and otherwise leaves the frame to flushFrames.
 	flushDeferred
+	// flushShared is flushBatched after the deferral of the pacer, unless another frame is written first.
+	flushShared
 )
 
 func selectFlushMode(concurrentCallCount int) flushMode {
@@ -81,6 +83,8 @@ type sendQueue struct {
 	// isWriting grants exclusive use of the fields below. It is also true until start.
 	isWriting bool
 	isClosed  bool
+	// deferralTimer is nil before the first deferral.
+	deferralTimer *time.Timer
 
 	socket      net.Conn
 	direct      *directWriter // nil if socket has no non-blocking write
@@ -235,8 +239,11 @@ func (q *sendQueue) flushFrames() {
 }
 
 func (q *sendQueue) flushLocked(mode flushMode) {
-	if q.isWriting || mode == flushDeferred && q.queuedBytes < maxDeferredBytes {
+	if q.isWriting || mode == flushDeferred && q.queuedBytes < maxDeferredBytes || mode == flushShared && q.deferFlushLocked() {
 		return
+	}
+	if q.deferralTimer != nil {
+		q.deferralTimer.Stop()
 	}
 	q.isWriting = true
 	delay := q.pacer.reserveWrite()
@@ -288,7 +295,7 @@ func (q *sendQueue) handOverLocked(mode flushMode, delay time.Duration) {
 // runWriter writes until nothing is pending, for the first time after delay.
 func (q *sendQueue) runWriter(mode flushMode, delay time.Duration) {
 	defer q.writers.Done()
-	if mode == flushBatched && delay == 0 {
+	if (mode == flushBatched || mode == flushShared) && delay == 0 {
 		runtime.Gosched()
 	}
 	for hasMore := true; hasMore; {
