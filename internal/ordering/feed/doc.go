@@ -7,7 +7,6 @@
 //	slicing.go       cuts a bundle into slices at the gateway
 //	server.go        retains a voter's decided entries, and answers fetches
 //	relay.go         routes commits and schedules frames; relaydriver.go drives one for each partition of the subscribers
-//	hotfolders.go    selects the commits that a relay sends before a reader asks
 //	subscription.go  keeps a node's window and renews its subscription; client.go drives it
 //	tail.go          reads the stream for an index builder
 //	fetcher.go       fills gaps, hedges a late frame, and replaces a relay that does not answer

@@ -28,8 +28,6 @@ const (
 	// A subscription ends after subscriptionTimeout or maxUnrenewedBytes without a renewal.
 	subscriptionTimeout = 4 * time.Second
 	maxUnrenewedBytes   = 8 << 20
-	// maxRetainedWriteCount bounds the buffer that a subscriber keeps between frames.
-	maxRetainedWriteCount = 4096
 )
 
 // decidedEntry is the input of a relay: the commits of one log entry.
@@ -73,10 +71,6 @@ type subscriber struct {
 	// filterMask and sliceMask are 0 except while a commit is routed to this subscriber.
 	filterMask uint64
 	sliceMask  object.SliceMask
-	// pendingWrites are those into filters that are not deferred. hasHotWrite is set if one is in hotFolders.
-	pendingWrites []pendingWrite
-	hasHotWrite   bool
-	hotFolders    hotFolders
 
 	frameTime, renewalTime time.Time
 	// wasAdvancing is set if the last frame advanced the version.
@@ -153,13 +147,13 @@ func (r *relay) needsBundles() bool {
 func (r *relay) routeEntry(entry decidedEntry) {
 	for position, commit := range entry.commits {
 		r.version = commit.Version
-		r.addRecipients(r.index.fullRoutes, keyspace.FullRange, commit.Content, entry.commits[0].Version)
+		r.addRecipients(r.index.fullRoutes, keyspace.FullRange, commit.Content)
 		if r.index.rangeCount > 0 {
 			spans := entry.getSpans()
 			for spanIndex := spans.firstSpans[position]; spanIndex < spans.firstSpans[position+1]; spanIndex++ {
 				span := spans.getSpan(int(spanIndex))
 				for _, routes := range r.index.findSegments(span) {
-					r.addRecipients(routes, span, commit.Content, entry.commits[0].Version)
+					r.addRecipients(routes, span, commit.Content)
 				}
 			}
 		}
@@ -172,7 +166,7 @@ func (r *relay) routeEntry(entry decidedEntry) {
 }
 
 // addRecipients routes the current commit, whose bundle may write into span, to routes.
-func (r *relay) addRecipients(routes []*route, span keyspace.Range, bundle []byte, entryStart keyspace.Version) {
+func (r *relay) addRecipients(routes []*route, span keyspace.Range, bundle []byte) {
 	if len(routes) == 0 {
 		return
 	}
@@ -185,12 +179,8 @@ func (r *relay) addRecipients(routes []*route, span keyspace.Range, bundle []byt
 		if s.filterMask == 0 {
 			r.recipients = append(r.recipients, s)
 		}
-		if !route.isDeferred {
-			if s.filterMask&route.filterMask == 0 {
-				s.pendingCommitCount++
-			}
-			folder := keyspace.GetFolder(span.Start)
-			s.pendingWrites, s.hasHotWrite = append(s.pendingWrites, pendingWrite{folder, entryStart}), s.hotFolders.recordWrite(folder) || s.hasHotWrite
+		if !route.isDeferred && s.filterMask&route.filterMask == 0 {
+			s.pendingCommitCount++
 		}
 		s.filterMask, s.sliceMask = s.filterMask|route.filterMask, s.sliceMask|sliceMask
 	}
@@ -221,11 +211,7 @@ func (r *relay) skipTo(version keyspace.Version) {
 }
 
 func (s *subscriber) beginFrame(after keyspace.Version) {
-	if cap(s.pendingWrites) > maxRetainedWriteCount {
-		s.pendingWrites = nil
-	}
-	clear(s.pendingWrites)
-	s.after, s.pendingEntries, s.pendingCommitCount, s.pendingWrites, s.hasHotWrite = after, nil, 0, s.pendingWrites[:0], false
+	s.after, s.pendingEntries, s.pendingCommitCount = after, nil, 0
 }
 
 // getFrameInterval returns the time from the last frame to the pending one of s.
@@ -233,7 +219,7 @@ func (r *relay) getFrameInterval(s *subscriber) time.Duration {
 	isAdvancing, isAwaited := r.version > s.after, s.demand.MaxVersion > s.after
 	switch {
 	case isAdvancing && isAwaited && r.version >= s.demand.MinVersion,
-		s.hasHotWrite || s.pendingCommitCount > 0 && s.isEager,
+		s.pendingCommitCount > 0 && s.isEager,
 		s.pendingCommitCount >= fullFrameCommitCount || len(s.pendingEntries) >= fullFrameBytes:
 		return 0
 	case s.pendingCommitCount > 0:
@@ -264,11 +250,6 @@ func (r *relay) takeFrames(now time.Time) (frames []outgoingFrame, nextDelay tim
 func (s *subscriber) finishFrame(through keyspace.Version, now time.Time) *feedpb.Frame {
 	frame := &feedpb.Frame{SubscriptionId: s.id, Generation: s.generation, After: s.after, Through: through, Entries: s.pendingEntries}
 	s.frameTime, s.wasAdvancing, s.unrenewedBytes = now, through > frame.After, s.unrenewedBytes+len(s.pendingEntries)
-	var awaitedVersion keyspace.Version
-	if s.demand.MaxVersion > s.after && through >= s.demand.MinVersion {
-		awaitedVersion = s.demand.MaxVersion
-	}
-	s.hotFolders = s.hotFolders.recordFrame(s.pendingWrites, awaitedVersion, now)
 	s.beginFrame(through)
 	return frame
 }

@@ -2,7 +2,6 @@ package feed
 
 import (
 	"context"
-	"fmt"
 	"runtime"
 	"slices"
 	"sync/atomic"
@@ -123,32 +122,6 @@ func TestFramesAreSpacedUnlessAReaderWaits(t *testing.T) {
 	})
 }
 
-func TestCommitsIntoAnAwaitedFolderAreSentUnasked(t *testing.T) {
-	runStreamTest(t, func(_ *testing.T, f *streamFixture) {
-		awaitCommit := func() {
-			f.publishCommit("a/cold/x")
-			f.publishCommit("a/hot/x")
-			f.requireCurrentPage(Request{Demand: newDemand(f.version)}, 2, 0)
-		}
-		requireDelay := func(key string, expectedDelay time.Duration) {
-			t.Helper()
-			f.publishCommit(key)
-			f.requireCurrentPage(Request{}, 1, expectedDelay)
-		}
-		awaitCommit()
-		requireDelay("a/cold/x", commitInterval)
-		for range maxHotFrameCount {
-			requireDelay("a/hot/y", 0)
-			time.Sleep(commitInterval / 2)
-		}
-		requireDelay("a/hot/y", commitInterval/2)
-
-		awaitCommit()
-		f.requireCurrentPage(Request{}, 0, progressInterval)
-		requireDelay("a/hot/y", commitInterval)
-	})
-}
-
 func TestDemandForAFutureVersionCostsOneFrame(t *testing.T) {
 	runStreamTest(t, func(t *testing.T, f *streamFixture) {
 		const entryCount = 5
@@ -206,8 +179,8 @@ func (f *streamFixture) setRelayBlocked(isBlocked bool) {
 
 // awaitCommits teaches the subscriber that its demands take no time.
 func (f *streamFixture) awaitCommits() {
-	for index := range 500 {
-		f.publishCommit(fmt.Sprintf("a/%d/x", index))
+	for range 500 {
+		f.publishCommit("a/x")
 		f.requireCurrentPage(Request{Demand: newDemand(f.version)}, 1, 0)
 	}
 }
