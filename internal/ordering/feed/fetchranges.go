@@ -38,7 +38,7 @@ func (f *fetcher) nameRanges(ranges keyspace.RangeSet) *namedRanges {
 // callVoter sends a copy of request, with the ranges of named unless the voter has them.
 func (f *fetcher) callVoter(ctx context.Context, voterID topology.NodeID, request *feedpb.FetchRequest, named *namedRanges) (*feedpb.FetchResponse, error) {
 	peer := f.env.Peers.GetPeer(voterID)
-	defer peer.WatchSilence(ctx, nil).Stop()
+	defer peer.WatchSilence(ctx).Stop()
 	request = request.CloneVT()
 	request.NodeId, request.RangesId = f.env.NodeID, named.id
 	if _, isKnown := named.voterIDs.LoadOrStore(voterID, true); isKnown {

@@ -125,7 +125,7 @@ func (t *leaderTracker) askVoter(ctx context.Context, voter topology.NodeID) *se
 func (t *leaderTracker) callVoter(ctx context.Context, voter topology.NodeID) *sequencerpb.FindLeaderResponse {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
-	defer t.peers.GetPeer(voter).WatchSilence(ctx, nil).Stop()
+	defer t.peers.GetPeer(voter).WatchSilence(ctx).Stop()
 	requestTime := time.Now()
 	response, err := findLeaderMethod.Call(ctx, t.peers.GetPeer(voter), &sequencerpb.FindLeaderRequest{})
 	if err != nil {

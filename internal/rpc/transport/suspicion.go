@@ -108,6 +108,16 @@ func (p *Peer) IsSuspected() bool {
 	return age >= max(p.suspicion.getPingTimeout(), 2*p.pool.pingDelay.getDelay()) && age < maxSuspicionAge
 }
 
+// HasReceivedWithin reports whether the peer has answered anything within duration. A local peer always has.
+func (p *Peer) HasReceivedWithin(duration time.Duration) bool {
+	for lane := range p.connections {
+		if c := p.connections[lane].Load(); c != nil && c.isEstablished.Load() && time.Since(c.creationTime)-time.Duration(c.lastReceiveTime.Load()) < duration {
+			return true
+		}
+	}
+	return p.local != nil
+}
+
 // PingIfSilent is Ping for a peer that has sent nothing for SilenceBeforePing.
 func (p *Peer) PingIfSilent() {
 	if answer := p.suspicion.latestAnswer.Load(); (answer == nil || time.Since(answer.time) >= SilenceBeforePing) && !p.HasReceivedWithin(SilenceBeforePing) {
@@ -148,28 +158,13 @@ func (c *clientConnection) sendPing() {
 	}
 }
 
-// WatchSilence pings the peer if it is silent early in the call of ctx, and calls onSuspicion, unless that is nil, if
-// it is then suspected. The caller stops the timer.
-func (p *Peer) WatchSilence(ctx context.Context, onSuspicion func()) *time.Timer {
+// WatchSilence pings the peer if it is silent early in the call of ctx. The caller stops the timer.
+func (p *Peer) WatchSilence(ctx context.Context) *time.Timer {
 	return time.AfterFunc(SilenceBeforePing, func() {
 		for range silenceCheckCount {
-			if p.IsSuspected() && onSuspicion != nil {
-				onSuspicion()
-				return
-			}
 			if p.PingIfSilent(); !lifetime.Sleep(ctx, max(minPingTimeout, p.pool.pingDelay.getDelay())) {
 				return
 			}
 		}
 	})
-}
-
-// WithSuspicionTimeout is WithSilenceTimeout for a call that another peer can serve. Its context also ends on suspicion.
-func (p *Peer) WithSuspicionTimeout(parent context.Context, maxSilence, timeout time.Duration) (context.Context, context.CancelFunc) {
-	ctx, cancel := p.WithSilenceTimeout(parent, maxSilence, timeout)
-	timer := p.WatchSilence(ctx, cancel)
-	return ctx, func() {
-		timer.Stop()
-		cancel()
-	}
 }

@@ -1,9 +1,13 @@
 package transport
 
 import (
+	"context"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"github.com/palisade-docs/quire/internal/base/lifetime"
 )
 
 func TestSuspicionEndsWithAnAnswerAndAdaptsToTheLink(t *testing.T) {
@@ -20,10 +24,18 @@ func TestSuspicionEndsWithAnAnswerAndAdaptsToTheLink(t *testing.T) {
 			{200 * time.Millisecond, false},
 		} {
 			f.network.SetSendDelay(serverAddress, step.sendDelay)
-			ctx, cancel := f.peer.WithSuspicionTimeout(t.Context(), 2*time.Second, 2*time.Second)
-			err := callEcho(ctx, f.peer, nil)
-			if cancel(); (err != nil) != step.expectsSuspicion || f.peer.IsSuspected() != step.expectsSuspicion {
-				t.Errorf("step %d, %+v: the call returned %v, and IsSuspected %v", index, step, err, f.peer.IsSuspected())
+			var isSuspected atomic.Bool
+			ctx, cancel := context.WithCancel(t.Context())
+			watch := f.peer.WatchSilence(ctx)
+			go func() {
+				for lifetime.Sleep(ctx, time.Millisecond) && !isSuspected.Load() {
+					isSuspected.Store(f.peer.IsSuspected())
+				}
+			}()
+			requireNoError(t, callEcho(ctx, f.peer, nil))
+			watch.Stop()
+			if cancel(); isSuspected.Load() != step.expectsSuspicion {
+				t.Errorf("step %d, %+v: isSuspected is %v", index, step, isSuspected.Load())
 			}
 			if time.Sleep(step.sendDelay); f.peer.IsSuspected() {
 				t.Errorf("step %d: the peer is suspected after its answer", index)
