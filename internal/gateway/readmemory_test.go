@@ -11,6 +11,7 @@ import (
 
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/gateway/gatewaypb"
 	"github.com/palisade-docs/quire/internal/node"
 	"github.com/palisade-docs/quire/internal/rpc/api"
@@ -50,12 +51,12 @@ func (f *fixture) putManyPartObject(key string) {
 }
 
 // putManyEntryObject stores a descriptor of 14 KB, whose metadata takes over 300 KB once decoded.
-func (f *fixture) putManyEntryObject(key string) {
+func (f *fixture) putManyEntryObject(key string) keyspace.Version {
 	metadata := map[string]string{}
 	for index := range int64(3000) {
 		metadata[strconv.FormatInt(index, 36)] = ""
 	}
-	f.commitWrites(newPutRequest(&quirev1.Put{Key: key, Metadata: metadata}).Writes...)
+	return f.commitWrites(newPutRequest(&quirev1.Put{Key: key, Metadata: metadata}).Writes...)
 }
 
 func newRepeatedGets(key string, count int) *quirev1.ReadRequest {
@@ -86,13 +87,13 @@ func TestReadsReserveLargeDescriptors(t *testing.T) {
 
 func TestForwardedReadsReserveMemoryAtTheirHome(t *testing.T) {
 	runWithSeparateGateway(t, func(f *fixture) {
-		f.putManyEntryObject("entries/a")
+		version := f.putManyEntryObject("entries/a")
 		pool := transport.NewPool(transport.PoolConfig{Dial: f.cluster.Network.NewDialer(testcluster.ClientAddress), Path: transport.PeerPath})
 		defer pool.Close()
 		request := newRepeatedListings("entries/", 1000)
 		request.TurnHoldMs = 100
 		readAtHome := transport.NewMethod[gatewaypb.ReplicaReadRequest, quirev1.ReadResponse]("gateway.ReadAtReplica", transport.LaneRead)
-		_, err := readAtHome.Call(f.Context(), pool.GetPeer(transport.Target{Address: f.cluster.GetAddress(storageIndex)}), &gatewaypb.ReplicaReadRequest{Gets: request.Gets, Lists: request.Lists})
+		_, err := readAtHome.Call(f.Context(), pool.GetPeer(transport.Target{Address: f.cluster.GetAddress(storageIndex)}), &gatewaypb.ReplicaReadRequest{Gets: request.Gets, Lists: request.Lists, MinVersion: version})
 		f.expectCode(err, errcode.TooLarge, "the limit for one request")
 	})
 }
