@@ -34,7 +34,7 @@ var (
 
 type workload struct {
 	*cluster
-	// clients use discovery, the second has DirectReads, and the third a long timeout. nodeClients[i] uses only node i.
+	// clients use discovery, and the third has a long timeout. nodeClients[i] uses only node i.
 	clients       []*quire.Client
 	nodeClients   [maxNodeCount]atomic.Pointer[quire.Client]
 	sequence      atomic.Uint64
@@ -83,7 +83,7 @@ func createWorkload(c *cluster) *workload {
 	w.probeClient = c.connectClient(probeConfig)
 	for index := range 3 {
 		config := c.config
-		config.DirectReads, config.Timeout = index%2 == 1, time.Duration(index/2)*time.Minute
+		config.Timeout = time.Duration(index/2)*time.Minute
 		w.clients = append(w.clients, c.connectClient(config))
 	}
 	for _, member := range c.nodes {

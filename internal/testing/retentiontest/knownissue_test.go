@@ -1,11 +1,15 @@
 package retentiontest
 
 import (
+	"fmt"
 	"testing"
+	"testing/synctest"
 	"time"
 
+	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/base/release"
 	"github.com/palisade-docs/quire/internal/testing/knownissue"
+	"github.com/palisade-docs/quire/internal/testing/testcluster"
 )
 
 func TestKnownIssuePurgeEndsAReadOfARetainedVersionBeforeTheUpgradeIsFinalized(t *testing.T) {
@@ -24,5 +28,24 @@ func TestKnownIssuePurgeEndsAReadOfARetainedVersionBeforeTheUpgradeIsFinalized(t
 		if _, err := snapshot.Get(f.Context(), "b/a"); err != nil {
 			f.Fatal(err)
 		}
+	})
+}
+
+func TestKnownIssueBoundOfAStripeKeepsAPurgedName(t *testing.T) {
+	knownissue.ExpectFailure(t, "is still in")
+	synctest.Test(t, func(t *testing.T) {
+		f := &fixture{T: t, cluster: testcluster.Start(t, testcluster.Options{NodeCount: 1, Init: quire.InitOptions{MaxShardBytes: 64 << 10}})}
+		f.client = f.cluster.Connect()
+		for folderIndex := range 40 {
+			tx := f.client.Begin()
+			for index := range 50 {
+				tx.Put(fmt.Sprintf("t/purged-name-%02d/%d", folderIndex, index), make([]byte, 100))
+			}
+			requireValue(tx.Commit(t.Context()))
+		}
+		time.Sleep(2 * time.Minute)
+		requireValue(f.client.DeletePrefix(t.Context(), "t/"))
+		requireValue(f.client.Purge(t.Context(), "t/"))
+		f.requireErasure([]string{"purged-name-"})
 	})
 }
