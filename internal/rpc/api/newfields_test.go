@@ -23,12 +23,13 @@ var previousFields string
 func TestEveryNewRequestFieldHasACompatibilityDecision(t *testing.T) {
 	// Each value says why no such node gets the field, or which upgrade step covers its refusal.
 	decisions := map[protoreflect.FullName]string{
-		"quire.v1.EndTurnRequest.name":              "the client ignores the refusal, and the turn ends by its timeout",
-		"quire.v1.EndTurnRequest.turn_id":           "the client ignores the refusal, and the turn ends by its timeout",
-		"quire.v1.ExportHistoryRequest.read_ticket": "no node issues a ticket before the finalization",
-		"quire.v1.ReadBodyRequest.read_ticket":      "no node issues a ticket before the finalization",
-		"quire.v1.ReadRequest.read_ticket":          "no node issues a ticket before the finalization",
-		"quire.v1.WatchRequest.read_ticket":         "no node issues a ticket before the finalization",
+		"quire.v1.ConfigureClusterRequest.coding_delay_ms": "only --coding-delay and --no-coding set it, which need the finalization",
+		"quire.v1.EndTurnRequest.name":                     "the client ignores the refusal, and the turn ends by its timeout",
+		"quire.v1.EndTurnRequest.turn_id":                  "the client ignores the refusal, and the turn ends by its timeout",
+		"quire.v1.ExportHistoryRequest.read_ticket":        "no node issues a ticket before the finalization",
+		"quire.v1.ReadBodyRequest.read_ticket":             "no node issues a ticket before the finalization",
+		"quire.v1.ReadRequest.read_ticket":                 "no node issues a ticket before the finalization",
+		"quire.v1.WatchRequest.read_ticket":                "no node issues a ticket before the finalization",
 	}
 	if actual, expected := listNewRequestFields(), slices.Sorted(maps.Keys(decisions)); !slices.Equal(actual, expected) {
 		t.Errorf("release 0.6.0 lacks the fields %v, and this test has decisions for %v; keep each new field from its nodes, and list it here", actual, expected)

@@ -5,6 +5,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"log"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -96,6 +97,10 @@ func startCluster(o *options, history *recorder) *cluster {
 	}))
 	c.admin = c.connectClient(c.config)
 	requireSuccess(c.waitUntilHealthy(time.Minute))
+	if o.codingDelay > 0 {
+		_, err := c.admin.ConfigureCluster(context.Background(), quire.ConfigureOptions{CodingDelay: &o.codingDelay})
+		requireSuccess(err)
+	}
 	return c
 }
 
@@ -247,4 +252,20 @@ func (c *cluster) waitUntilHealthy(timeout time.Duration) error {
 		}
 		return nil
 	})
+}
+
+// requireCodedBytes keeps a run with -coding-delay from passing on replicas alone.
+func (c *cluster) requireCodedBytes() {
+	if err := retryUntilSuccess(recoveryTimeout, func() error {
+		status, err := c.getStatus()
+		if err != nil {
+			return err
+		} else if status.Coding.CodedBytes == 0 {
+			return fmt.Errorf("the coding status is %+v", status.Coding)
+		}
+		log.Printf("coding %+v", status.Coding)
+		return nil
+	}); err != nil {
+		c.recorder.addViolation("rule_skipped", "no chunk is erasure-coded: %v", err)
+	}
 }

@@ -23,7 +23,7 @@ type options struct {
 	hostCount, zoneCount, fillerCount                                      int
 	history                                                                string
 	hasFollower, shouldResume                                              bool
-	mergeDelay                                                             time.Duration
+	mergeDelay, codingDelay                                                time.Duration
 	hasRoles, hasTLS, hasS3, hasBackup, shouldRecoverLostVoters            bool
 	duration, callInterval                                                 time.Duration
 	conflictWindow, readWindow, journalRetention, uploadLease, repairDelay time.Duration
@@ -67,6 +67,7 @@ func main() {
 	flag.BoolVar(&o.hasBackup, "backup", false, "run backups and restores during the workload")
 	flag.BoolVar(&o.shouldRecoverLostVoters, "recover-lost-voters", false, "run \"quire cluster recover\" when there is no leader and the voters wait only for voters whose disks a fault emptied")
 	flag.DurationVar(&o.mergeDelay, "merge-delay", 0, "raise the shard and partition size limits after this delay; shards merge 5 minutes after their split")
+	flag.DurationVar(&o.codingDelay, "coding-delay", 0, "erasure-code large chunks from this age; needs nine storage hosts")
 	flag.StringVar(&o.history, "history", "", "\"all\" or \"mixed\": set those retentions, and add reads of the past, reverts, purges, quotas and batched moves")
 	flag.BoolVar(&o.hasFollower, "follow", false, "run \"quire backup --follow\", and restore past instants")
 	flag.BoolVar(&o.shouldResume, "resume", false, "run \"quire cluster resume\" after 15 s without a leader; each run is counted")
@@ -134,6 +135,9 @@ func recordHistory(o *options) []*Record {
 	}
 	if faults.isKeyRotated {
 		faults.retireKey()
+	}
+	if o.codingDelay > 0 {
+		c.requireCodedBytes()
 	}
 	// The restart empties every cache, so that the audit reads the disks.
 	faults.restartNodes(syscall.SIGKILL, c.getMembers(), 0)

@@ -26,7 +26,7 @@ func (c *cluster) isResumeDocumented() bool {
 	case "kill_all_empty_disk", "empty_disk_kill_all", "overlapping_crashes_empty_disk":
 		// The voters return by themselves if fewer than f of their logs are lost.
 		return !c.options.hasRoles || c.emptiedVoterCount >= max(1, c.options.faultTolerance)
-	case "dead_voter_restart", "dormant_voter_kill", "lost_tail_markers", "lagging_voter_empty_disk", "empty_and_old_disk":
+	case "dormant_voter_kill", "lost_tail_markers", "lagging_voter_empty_disk", "empty_and_old_disk":
 		return true
 	}
 	return false

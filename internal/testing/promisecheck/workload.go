@@ -83,7 +83,7 @@ func createWorkload(c *cluster) *workload {
 	w.probeClient = c.connectClient(probeConfig)
 	for index := range 3 {
 		config := c.config
-		config.Timeout = time.Duration(index/2)*time.Minute
+		config.Timeout = time.Duration(index/2) * time.Minute
 		w.clients = append(w.clients, c.connectClient(config))
 	}
 	for _, member := range c.nodes {
