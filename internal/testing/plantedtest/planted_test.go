@@ -450,6 +450,11 @@ var defects = []defect{
 		"tools/backup", "TestBackupWhoseHoldEndsPrunesNothing", `error is <nil>`,
 	},
 	{
+		"overwrite_before_verifying_bodies",
+		"tools/backup/restore.go", "r.IsRemote() && !isDestructive,", "r.IsRemote(),",
+		"tools/backup", "TestRemoteRestore/damaged_body", `before it had verified`,
+	},
+	{
 		"collect_leased_chunk",
 		"data/collector/cycle.go", "LeaseFloor: topology.GetSweepFloor(c.marks), Tasks:", "LeaseFloor: topology.GetSweepFloor(c.marks) + 60, Tasks:",
 		"testing/disktest", "TestCollectionDuringUpload", `no successful (final )?read`,

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/rpc/api"
 	"github.com/palisade-docs/quire/internal/tools/backup/storage"
 )
@@ -185,6 +186,10 @@ func (w *writer) writeBackup(ctx context.Context, client *quire.Client, onStart 
 	if err := w.checkNoStartingRestore(ctx); err != nil {
 		return err
 	}
+	if w.recordSnapshot, err = client.SnapshotAt(w.snapshot.ShareWith(ctx), w.snapshot.Version(), quire.PinOnlyPrefix(keyspace.HiddenPrefix)); err != nil {
+		return err
+	}
+	defer w.recordSnapshot.Close()
 	if err := w.detectRevert(ctx); err != nil {
 		return err
 	}
@@ -205,7 +210,7 @@ func (w *writer) writeBackup(ctx context.Context, client *quire.Client, onStart 
 	}
 	// The import may have ended since the snapshot, which lacks its outcomes all the same.
 	if hasMarker && !w.manifest.hasSuspensionPage() {
-		if err := w.saveOutcomePage([]byte(api.SuspensionPage)); err != nil {
+		if err := w.addOutcomePage([]byte(api.SuspensionPage))(); err != nil {
 			return err
 		}
 	}

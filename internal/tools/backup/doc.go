@@ -12,7 +12,8 @@
 //     remove only one of the same cluster and history.
 //   - A snapshot is removed only once those that stay have been found complete. A file of the log goes only with its snapshot.
 //   - A restore of all keys begins a new history before it writes, so a version of the source is valid only for retained history.
-//   - A restore writes nothing until all that it needs is verified, and replaces an object only with Options.CanOverwrite.
+//   - A restore writes only verified bodies, and replaces an object only with Options.CanOverwrite. It writes nothing until all that it
+//     needs is verified, except that the bodies in a remote storage need only be present if the restore destroys no data.
 //   - The cluster fences the restored keys from before the first write until their listing has been compared with the backup.
 //   - Memory holds a few packs for each worker, a few segments, and one small record for each file.
 package backup

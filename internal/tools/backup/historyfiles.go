@@ -54,6 +54,11 @@ func (w *writer) saveHistoryPage(page *retentionpb.Archive) error {
 	name := sha256.Sum256(content)
 	fileName := formatFileName(bodiesName, name)
 	w.manifest.history.pages, w.largeBodies[name] = append(w.manifest.history.pages, name), true
+	if isListed, isUnlisted := w.lookUpRemoteBody(name); isListed {
+		return nil
+	} else if isUnlisted {
+		return w.writeFile(fileName, content)
+	}
 	if isPresent, err := w.Exists(fileName); err != nil || isPresent && w.IsRemote() {
 		return err
 	} else if isPresent {
@@ -66,24 +71,19 @@ func (w *writer) saveHistoryPage(page *retentionpb.Archive) error {
 
 // verifyHistory skips the large bodies in seenBodies, and adds the others.
 func (s store) verifyHistory(ctx context.Context, files historyFiles, options Options, seenBodies map[digest]bool) error {
-	return options.runWorkers(ctx, func(ctx context.Context, submit func(func() error)) error {
+	return options.runTransfers(ctx, func(ctx context.Context, submit transferSubmitter) error {
 		for _, name := range files.pages {
-			submit(func() error {
+			submit(workerMemoryBytes, func() error {
 				_, err := s.readHistoryPage(name)
 				return err
 			})
 		}
 		return prefetchInOrder(ctx, files.packs, tablePrefetchCount, s.readTable, func(name digest, objects table) error {
-			submit(func() error {
-				_, _, err := s.readPack(name)
-				return err
-			})
+			s.submitPackCheck(submit, name, objects, new(progress.Counters))
 			for _, info := range objects {
 				if !isPacked(&info) && !seenBodies[info.SHA256] {
 					seenBodies[info.SHA256] = true
-					submit(func() error {
-						return s.verifyBody(formatFileName(bodiesName, info.SHA256), &info, new(progress.Counters).NewWriter(ctx))
-					})
+					s.submitBodyCheck(ctx, submit, &info, new(progress.Counters))
 				}
 			}
 			return nil

@@ -78,7 +78,7 @@ func TestBackupIgnoresTheErasuresAfterItsSnapshot(t *testing.T) {
 		requireNoError(t, err)
 		var isErased atomic.Bool
 		_, err = Create(t.Context(), source, newOptions(observeOperations(fs, func(op errorfs.Op) (err error) {
-			if op.Kind == errorfs.OpCreate && strings.Contains(op.Path, packsName) && !isErased.Swap(true) {
+			if op.Kind == errorfs.OpCreate && strings.Contains(op.Path, checkpointName) && !isErased.Swap(true) {
 				_, err = source.Transact(t.Context(), func(tx *quire.Tx) error {
 					tx.Put("a/0", []byte("later"))
 					for _, version := range []quire.Version{small, large, current} {
@@ -94,7 +94,7 @@ func TestBackupIgnoresTheErasuresAfterItsSnapshot(t *testing.T) {
 		})))
 		requireNoError(t, err)
 		if !isErased.Load() {
-			t.Fatal("the backup wrote no pack")
+			t.Fatal("the backup wrote no checkpoint")
 		}
 		requireRestoredVersions(t, newOptions(fs), "a/0=1", fmt.Sprint("a/0=", 3<<20), "a/0=2", "a/absent=0")
 	})

@@ -10,8 +10,6 @@ import (
 	"fmt"
 	"slices"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/base/codec"
 	"github.com/palisade-docs/quire/internal/data/retention"
@@ -22,14 +20,18 @@ import (
 // A page of rows ends at one row in meanPageRowCount, chosen by its hash so that snapshots share their unchanged pages.
 const meanPageRowCount = 8192
 
+// historyReadsPerWorker hides the round trips of bodies that are slightly too large for a pack.
+const historyReadsPerWorker = 4
+
 // historyWriter saves the retained history of one snapshot. It spools the rows to a scratch database, keeps the
 // previous snapshot's packs of which they need every body, and reads the other bodies from the cluster. So no
 // snapshot refers to a body that was purged before it.
 type historyWriter struct {
 	*writer
 	db *scratch
-	// streamLimit counts the large bodies in flight.
-	streamLimit *semaphore.Weighted
+	// streamBudget has the memory of the large bodies in flight, and submit writes the packs.
+	streamBudget *transferBudget
+	submit       func(task func() error)
 	// horizons and last become the last page.
 	horizons retention.Table
 	last     retentionpb.Archive
@@ -49,7 +51,7 @@ type neededBody struct {
 }
 
 func newHistoryWriter(w *writer) *historyWriter {
-	return &historyWriter{writer: w, bodies: map[digest][]byte{}, streamLimit: semaphore.NewWeighted(int64(max(1, w.options.getWorkerCount()/workersPerStream)))}
+	return &historyWriter{writer: w, bodies: map[digest][]byte{}, streamBudget: w.options.newTransferBudget()}
 }
 
 // saveHistory follows spoolRows, and markSaved for the objects of the snapshot.
@@ -60,10 +62,14 @@ func (h *historyWriter) saveHistory(ctx context.Context) error {
 	if err := h.keepNeededPacks(ctx); err != nil {
 		return err
 	}
-	if err := h.db.scanValues(ctx, scratchSpooledPage, func(_, encodedPage []byte) error { return h.saveRows(ctx, encodedPage) }); err != nil {
-		return err
-	}
-	if err := cmp.Or(h.finishPack(), h.finishPage()); err != nil {
+	if err := h.options.runWorkers(ctx, func(ctx context.Context, submit func(func() error)) error {
+		h.submit = submit
+		if err := h.db.scanValues(ctx, scratchSpooledPage, func(_, encodedPage []byte) error { return h.saveRows(ctx, encodedPage) }); err != nil {
+			return err
+		}
+		h.finishPack()
+		return h.finishPage()
+	}); err != nil {
 		return err
 	}
 	horizons := h.horizons.Encode()
@@ -155,16 +161,16 @@ func (h *historyWriter) keepNeededPacks(ctx context.Context) error {
 	})
 }
 
-func (s store) checkLargeBodiesExist(objects table) error {
+func (h *historyWriter) checkLargeBodiesExist(objects table) error {
 	for index := range objects {
-		if isPacked(&objects[index]) {
+		if isListed, _ := h.lookUpRemoteBody(objects[index].SHA256); isListed || isPacked(&objects[index]) {
 			continue
 		}
 		name := formatFileName(bodiesName, objects[index].SHA256)
-		if isPresent, err := s.Exists(name); err != nil {
+		if isPresent, err := h.Exists(name); err != nil {
 			return err
 		} else if !isPresent {
-			return s.newDamageError(name, "is missing")
+			return h.newDamageError(name, "is missing")
 		}
 	}
 	return nil
@@ -182,7 +188,7 @@ func (h *historyWriter) saveRows(ctx context.Context, encodedPage []byte) error 
 		return err
 	}
 	fetchBody := func(body *neededBody) ([]byte, error) { return h.fetchBody(ctx, body) }
-	if err := prefetchInOrder(ctx, needed, h.options.getWorkerCount(), fetchBody, h.addBody); err != nil {
+	if err := prefetchInOrder(ctx, needed, h.options.getWorkerCount()*historyReadsPerWorker, fetchBody, h.addBody); err != nil {
 		return err
 	}
 	for _, row := range page.Rows {
@@ -212,17 +218,18 @@ func (h *historyWriter) fetchBody(ctx context.Context, body *neededBody) ([]byte
 // readPastBody applies the erasures and purges through the history snapshot of ctx.
 func (h *historyWriter) readPastBody(ctx context.Context, info *quire.ObjectInfo) ([]byte, error) {
 	if !isPacked(info) {
-		if err := h.streamLimit.Acquire(ctx, 1); err != nil {
-			return nil, err
-		}
-		defer h.streamLimit.Release(1)
+		defer h.streamBudget.acquireMemory(estimateStreamMemory(info))()
 		snapshot, err := h.client.SnapshotAt(ctx, info.Version, quire.PinOnlyPrefix(info.Key))
 		if err != nil {
 			return nil, err
 		}
 		defer snapshot.Close()
 		transfer := bodyTransfer{updater: h.updater, info: info, stream: snapshotBodies{snapshot: snapshot}.newStream(info.Key, nil), counters: &progress.Counters{}}
-		if err = transfer.saveBody(ctx); err == nil {
+		isListed, isUnlisted := h.lookUpRemoteBody(info.SHA256)
+		if transfer.isAbsent = isUnlisted; !isListed {
+			err = transfer.saveBody(ctx)
+		}
+		if err == nil {
 			// The open snapshot ignores a purge during the transfer.
 			_, err = h.client.ReadAt(ctx, info.Version, quire.Reads{Stats: []string{info.Key}})
 		}
@@ -244,23 +251,21 @@ func (h *historyWriter) addBody(body *neededBody, content []byte) error {
 	}
 	itemBytes := getPackedBytes(&body.info)
 	if len(h.objects) == maxPackObjectCount || h.packBytes+itemBytes > maxPackBytes {
-		if err := h.finishPack(); err != nil {
-			return err
-		}
+		h.finishPack()
 	}
 	h.objects, h.bodies[body.info.SHA256], h.packBytes = append(h.objects, body.info), content, h.packBytes+itemBytes
 	return h.markSaved(body.info)
 }
 
-func (h *historyWriter) finishPack() error {
+func (h *historyWriter) finishPack() {
 	objects, bodies := h.objects, h.bodies
 	if h.objects, h.bodies, h.packBytes = nil, map[digest][]byte{}, 0; len(objects) == 0 {
-		return nil
+		return
 	}
 	slices.SortFunc(objects, func(a, b quire.ObjectInfo) int { return cmp.Compare(a.Key, b.Key) })
 	encodedTable := objects.encodeTable()
 	h.manifest.history.packs = append(h.manifest.history.packs, sha256.Sum256(encodedTable))
-	return h.writePack(objects, encodedTable, bodies)
+	h.submit(func() error { return h.writePack(objects, encodedTable, bodies) })
 }
 
 func (h *historyWriter) finishPage() (err error) {

@@ -37,7 +37,7 @@ func (r *verifyingReader) Read(buffer []byte) (int, error) {
 
 // verifyBody checks that the named file is the body of info, and copies it to observer.
 func (s store) verifyBody(name string, info *quire.ObjectInfo, observer io.Writer) error {
-	file, err := s.Open(name)
+	file, err := s.OpenWithHints(name, storage.ReadHints{MayRepeat: s.rereadsLargeBodies})
 	if err == nil {
 		defer file.Close()
 		_, err = io.CopyBuffer(observer, newVerifyingReader(file, info), make([]byte, copyBufferBytes))

@@ -5,6 +5,8 @@ import (
 	"io"
 	"io/fs"
 	"slices"
+
+	"github.com/palisade-docs/quire/internal/tools/backup/storage"
 )
 
 // legacyPacksName is where releases through 0.3.0 keep the packs. They update only a directory that has
@@ -12,11 +14,11 @@ import (
 const legacyPacksName = "packs"
 
 // openPack opens a pack in either layout, and returns its file name.
-func (s store) openPack(name digest) (io.ReadCloser, string, error) {
+func (s store) openPack(name digest, hints storage.ReadHints) (io.ReadCloser, string, error) {
 	fileName, legacyName := formatFileName(packsName, name), formatFileName(legacyPacksName, name)
-	file, err := s.Open(fileName)
+	file, err := s.OpenWithHints(fileName, hints)
 	if errors.Is(err, fs.ErrNotExist) {
-		if file, err := s.Open(legacyName); !errors.Is(err, fs.ErrNotExist) {
+		if file, err := s.OpenWithHints(legacyName, hints); !errors.Is(err, fs.ErrNotExist) {
 			return file, legacyName, err
 		}
 	}

@@ -55,6 +55,8 @@ var ErrClusterChanged = errors.New("the cluster differs from the backup")
 type Options struct {
 	// isFollowing is set by Follow.
 	isFollowing bool
+	// cachesDownloads is set by Restore and Verify.
+	cachesDownloads bool
 
 	// Directory is a path in FS, or an s3:// URL. Both are required.
 	FS        vfs.FS

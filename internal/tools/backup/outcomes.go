@@ -12,24 +12,32 @@ import (
 
 // saveOutcomes stores the decisions of chosen transaction ids. Each page is a file like a large body.
 func (w *writer) saveOutcomes(ctx context.Context, client *quire.Client) error {
-	for page, err := range client.ExportOutcomes(ctx, w.manifest.version) {
-		if err == nil {
-			err = w.saveOutcomePage(page)
+	return w.options.runWorkers(ctx, func(ctx context.Context, submit func(func() error)) error {
+		for page, err := range client.ExportOutcomes(ctx, w.manifest.version) {
+			if err != nil {
+				return err
+			}
+			submit(w.addOutcomePage(page))
 		}
-		if err != nil {
-			return err
-		}
-	}
-	return nil
+		return nil
+	})
 }
 
-func (w *writer) saveOutcomePage(page []byte) error {
+// addOutcomePage adds page to the manifest, and returns the function that saves it.
+func (w *writer) addOutcomePage(page []byte) (savePage func() error) {
 	name := sha256.Sum256(page)
+	isRepeated := w.largeBodies[name]
 	w.manifest.outcomePages, w.largeBodies[name] = append(w.manifest.outcomePages, name), true
-	if _, err := w.readOutcomePage(name); err == nil {
-		return nil
+	return func() error {
+		if isRepeated {
+			return nil
+		} else if _, isUnlisted := w.lookUpRemoteBody(name); !isUnlisted {
+			if _, err := w.readOutcomePage(name); err == nil {
+				return nil
+			}
+		}
+		return w.writeVerifiedFile(formatFileName(bodiesName, name), page)
 	}
-	return w.writeVerifiedFile(formatFileName(bodiesName, name), page)
 }
 
 // readOutcomePage returns a verified page.

@@ -67,7 +67,7 @@ func (w *writer) submitJob(ctx context.Context, submit transferSubmitter, job *p
 			continue
 		}
 		transfer := bodyTransfer{updater: w.updater, info: info, stream: w.bodies.newStream(info.Key, job.references[position]), counters: w.options.Progress}
-		transfer.isAbsent = w.IsRemote() && !w.remoteBodies[info.SHA256]
+		_, transfer.isAbsent = w.lookUpRemoteBody(info.SHA256)
 		submit(estimateStreamMemory(info), func() error {
 			defer w.options.Progress.AddDone(1, 0)
 			return transfer.saveBody(ctx)
@@ -140,7 +140,7 @@ func (w *writer) planJob(objects table, overlapping []savedPack) *packJob {
 		if isPacked(info) {
 			isNeeded, smallBodies[info.SHA256] = !job.isPackSaved && info.Size > 0 && !smallBodies[info.SHA256], true
 		} else {
-			isSaved := w.remoteBodies[info.SHA256] && !w.HasPendingRemoval(formatFileName(bodiesName, info.SHA256))
+			isSaved, _ := w.lookUpRemoteBody(info.SHA256)
 			if isNeeded, w.largeBodies[info.SHA256] = !isSaved && !w.largeBodies[info.SHA256], true; !isNeeded {
 				w.options.Progress.AddDone(1, info.Size)
 			}

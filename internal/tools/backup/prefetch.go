@@ -7,7 +7,7 @@ import (
 )
 
 // tablePrefetchCount hides the latency of a remote storage.
-const tablePrefetchCount = 16
+const tablePrefetchCount = 64
 
 // prefetchInOrder visits the result of read for each input in order, with up to prefetchCount reads ahead.
 // It stops at the first error, and returns once no read is running.

@@ -30,11 +30,16 @@ type restorer struct {
 	hasSeenMarker bool
 	// hasBegunFence is set once an absent fence of all keys means that the restore has ended.
 	hasBegunFence bool
+	// erasesPolicies is set if the cluster has a retention or a quota, which a whole restore erases.
+	erasesPolicies bool
 }
 
 // Restore writes every object of the backup to an empty cluster, or those of Options.Prefix to a running one, or resumes
 // an unfinished restore. Other clients get ErrUnavailable until it ends; client ignores restore fences from now on.
 func Restore(ctx context.Context, client *quire.Client, options Options) (Summary, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	options.cachesDownloads = true
 	files, err := openStore(ctx, options)
 	if err != nil {
 		return Summary{}, err
@@ -132,6 +137,10 @@ func (r *restorer) loadState(ctx context.Context) (err error) {
 	if err := r.checkNotWithdrawn(r.point); err != nil {
 		return err
 	}
+	// A remote server checks its own files. Only a restore that replaces data reads them all before its first write.
+	isDestructive := r.erasesPolicies || r.options.isPartial() && r.options.CanOverwrite
+	r.defersBodyChecks, r.rereadsLargeBodies = r.IsRemote() && !isDestructive, isDestructive
+	r.rereadsPacks = isDestructive || len(r.point.chain) > 0
 	r.store, r.manifest, err = r.replayPoint(ctx, r.point, r.options)
 	return err
 }
@@ -186,6 +195,7 @@ func (r *restorer) checkErasure(ctx context.Context) error {
 		} else if len(listing.Entries) > 0 && !r.options.CanErase {
 			return fmt.Errorf("%w, such as those of prefix %q", ErrErasureNotAllowed, strings.TrimPrefix(listing.Entries[0].Key, prefix))
 		}
+		r.erasesPolicies = r.erasesPolicies || len(listing.Entries) > 0
 	}
 	return nil
 }

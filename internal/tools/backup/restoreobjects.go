@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/palisade-docs/quire"
+	"github.com/palisade-docs/quire/internal/tools/backup/storage"
 )
 
 // largeObject is an object with a large body that a worker is restoring.
@@ -187,7 +188,9 @@ func (r *restorer) uploadBody(ctx context.Context, info *quire.ObjectInfo, commi
 	}
 	defer file.Close()
 	upload, err := r.client.Upload(ctx, io.TeeReader(file, r.options.Progress.NewWriter(ctx)), quire.ExpectSize(info.Size), quire.ExpectSHA256(info.SHA256))
-	if err != nil {
+	if errors.Is(err, quire.ErrChecksumMismatch) || errors.Is(err, storage.ErrCorrupt) {
+		return r.newDamageError(name, "is not the body of key %q: %v", info.Key, err)
+	} else if err != nil {
 		return fmt.Errorf("upload the body of key %q: %w", info.Key, err)
 	}
 	defer upload.Release()

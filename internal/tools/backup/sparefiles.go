@@ -10,6 +10,8 @@ import (
 	"path"
 	"slices"
 	"strings"
+
+	"github.com/palisade-docs/quire/internal/tools/backup/storage"
 )
 
 // A pack or a large body has the name of its content, so a late DELETE of an earlier prune could remove it after it was
@@ -28,16 +30,20 @@ func parseSpareName(name string) (digest, bool) {
 	return parseFileName(fileName)
 }
 
-// Open returns the spare copy of a file that is absent.
 func (s store) Open(name string) (io.ReadCloser, error) {
-	file, err := s.Storage.Open(name)
+	return s.OpenWithHints(name, storage.ReadHints{})
+}
+
+// OpenWithHints returns the spare copy of a file that is absent.
+func (s store) OpenWithHints(name string, hints storage.ReadHints) (io.ReadCloser, error) {
+	file, err := s.Storage.OpenWithHints(name, hints)
 	subdirectory, fileName, isContent := splitContentName(name)
 	if !isContent || !errors.Is(err, fs.ErrNotExist) {
 		return file, err
 	}
 	spareNames, listErr := s.listSpareCopies(subdirectory, fileName)
 	for _, spareName := range spareNames {
-		if file, err = s.Storage.Open(spareName); !errors.Is(err, fs.ErrNotExist) {
+		if file, err = s.Storage.OpenWithHints(spareName, hints); !errors.Is(err, fs.ErrNotExist) {
 			break
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"os"
 	"slices"
 	"strings"
 
@@ -38,12 +39,19 @@ type store struct {
 	storage.Storage
 	// scratch has the derived packs. It is nil except after replayPoint.
 	scratch *scratch
+	// rereadsPacks and rereadsLargeBodies make a remote storage cache those files whole. It caches tables and all other files anyway.
+	rereadsPacks, rereadsLargeBodies bool
+	// defersBodyChecks makes a verification require only the presence of bodies, since each is checked when it is restored.
+	defersBodyChecks bool
 }
 
 // openStore returns a store for use until ctx ends.
 func openStore(ctx context.Context, options Options) (files store, err error) {
 	if files.Storage = storage.NewDirectory(options.FS, options.Directory); storage.IsS3URL(options.Directory) {
 		files.Storage, err = storage.OpenS3(ctx, options.Directory, options.S3Endpoint)
+	}
+	if err == nil && options.cachesDownloads {
+		storage.EnableDownloadCache(files.Storage, os.TempDir())
 	}
 	if err == nil {
 		files.Storage, err = storage.ApplyKey(files.Storage, options.Key, sourceName, checkpointName, manifestName)
@@ -80,7 +88,7 @@ func (s store) classifyReadError(name string, err error) error {
 
 // readFile returns up to maxFileBytes of a file.
 func (s store) readFile(name string) ([]byte, error) {
-	file, err := s.Open(name)
+	file, err := s.OpenWithHints(name, storage.ReadHints{MayRepeat: true})
 	if err != nil {
 		return nil, err
 	}
@@ -123,7 +131,7 @@ func (s store) readPack(name digest) (table, map[digest][]byte, error) {
 }
 
 func (s store) readPackFile(name digest, withBodies bool) (table, map[digest][]byte, error) {
-	file, path, err := s.openPack(name)
+	file, path, err := s.openPack(name, storage.ReadHints{IsPartial: !withBodies, MayRepeat: !withBodies || s.rereadsPacks})
 	if err != nil {
 		return nil, nil, s.classifyReadError(path, err)
 	}

@@ -14,6 +14,9 @@ import (
 // Verify reads one whole version of the backup, with its snapshot and the log between them. It needs no cluster and
 // no write access.
 func Verify(ctx context.Context, options Options) (Summary, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	options.cachesDownloads = true
 	files, err := openStore(ctx, options)
 	if err != nil {
 		return Summary{}, err
@@ -22,6 +25,7 @@ func Verify(ctx context.Context, options Options) (Summary, error) {
 	if err != nil {
 		return Summary{}, err
 	}
+	files.rereadsPacks = len(point.chain) > 0
 	m, err := files.verifyPoint(ctx, point, options)
 	if errors.Is(err, ErrDamaged) {
 		// An update may have removed the version meanwhile.
@@ -62,17 +66,19 @@ func (s store) verifyPoint(ctx context.Context, point *restorePoint, options Opt
 // verifyLog reads the segments of point, their parts, and their large bodies other than seenBodies.
 func (s store) verifyLog(ctx context.Context, point *restorePoint, options Options, seenBodies map[digest]bool) error {
 	hasRestore, damage, visitedVersion := false, logDamage{}, point.base.version
-	err := options.runWorkers(ctx, func(ctx context.Context, submitTask func(func() error)) error {
+	err := options.runTransfers(ctx, func(ctx context.Context, submitTask transferSubmitter) error {
 		// Damage cancels no task, since one of an earlier segment may find more.
 		err := prefetchInOrder(ctx, point.chain, segmentPrefetchCount, s.readSegment, func(owner segment, content *segmentContent) error {
 			if err := damage.getError(); err != nil {
 				return err
 			}
 			intactVersion := visitedVersion
-			submit := func(task func() error) { submitTask(func() error { return damage.recordError(task(), intactVersion) }) }
+			submit := func(memoryBytes int64, task func() error) {
+				submitTask(memoryBytes, func() error { return damage.recordError(task(), intactVersion) })
+			}
 			visitedVersion = owner.through
 			for _, name := range content.parts {
-				submit(func() error {
+				submit(workerMemoryBytes, func() error {
 					_, err := s.readHashedFile(owner.formatBodyName(name), name)
 					return err
 				})
@@ -86,9 +92,7 @@ func (s store) verifyLog(ctx context.Context, point *restorePoint, options Optio
 				for _, change := range commit.Changes {
 					if info := change.Object; info != nil && !isPacked(info) && !seenBodies[info.SHA256] {
 						seenBodies[info.SHA256] = true
-						submit(func() error {
-							return s.verifyBody(formatFileName(bodiesName, info.SHA256), info, new(progress.Counters).NewWriter(ctx))
-						})
+						s.submitBodyCheck(ctx, submit, info, new(progress.Counters))
 					}
 				}
 			}
@@ -133,13 +137,9 @@ func (s store) verifyFiles(ctx context.Context, m *manifest, options Options) er
 func (s store) verifyUnseenFiles(ctx context.Context, m *manifest, options Options, seenBodies map[digest]bool) error {
 	counters := options.Progress
 	counters.StartPhase("Verifying", m.objectCount, m.byteCount)
-	err := options.runWorkers(ctx, func(ctx context.Context, submit func(func() error)) error {
+	err := options.runTransfers(ctx, func(ctx context.Context, submit transferSubmitter) error {
 		return s.visitTables(ctx, m, func(name digest, objects table) error {
-			submit(func() error {
-				_, _, err := s.readPack(name)
-				counters.AddDone(objects.countPacked())
-				return err
-			})
+			s.submitPackCheck(submit, name, objects, counters)
 			for index := range objects {
 				switch info := &objects[index]; {
 				case isPacked(info):
@@ -147,25 +147,53 @@ func (s store) verifyUnseenFiles(ctx context.Context, m *manifest, options Optio
 					counters.AddDone(1, info.Size)
 				default:
 					seenBodies[info.SHA256] = true
-					submit(func() error {
-						defer counters.AddDone(1, 0)
-						return s.verifyBody(formatFileName(bodiesName, info.SHA256), info, counters.NewWriter(ctx))
-					})
+					s.submitBodyCheck(ctx, submit, info, counters)
 				}
 			}
 			return nil
 		})
 	})
-	for index := 0; index < len(m.outcomePages) && err == nil; index++ {
-		if m.outcomePages[index] != suspensionPageName {
-			_, err = s.readOutcomePage(m.outcomePages[index])
-		}
-		err = cmp.Or(err, ctx.Err())
+	if err == nil {
+		err = prefetchInOrder(ctx, m.outcomePages, options.getWorkerCount(), func(name digest) (page []byte, err error) {
+			if name != suspensionPageName {
+				_, err = s.readOutcomePage(name)
+			}
+			return nil, err
+		}, func(digest, []byte) error { return nil })
 	}
 	if err != nil {
 		return err
 	}
 	return s.verifyHistory(ctx, m.history, options, seenBodies)
+}
+
+// submitPackCheck takes a pack whose table has been read.
+func (s store) submitPackCheck(submit transferSubmitter, name digest, objects table, counters *progress.Counters) {
+	submit(workerMemoryBytes, func() (err error) {
+		if !s.defersBodyChecks {
+			_, _, err = s.readPack(name)
+		}
+		counters.AddDone(objects.countPacked())
+		return err
+	})
+}
+
+func (s store) submitBodyCheck(ctx context.Context, submit transferSubmitter, info *quire.ObjectInfo, counters *progress.Counters) {
+	name, memoryBytes := formatFileName(bodiesName, info.SHA256), estimateStreamMemory(info)
+	if s.defersBodyChecks {
+		memoryBytes = 0
+	}
+	submit(memoryBytes, func() error {
+		defer counters.AddDone(1, 0)
+		if s.defersBodyChecks {
+			// An absent file may have a spare copy.
+			if isPresent, err := s.Exists(name); isPresent || err != nil {
+				counters.AddDone(0, info.Size)
+				return err
+			}
+		}
+		return s.verifyBody(name, info, counters.NewWriter(ctx))
+	})
 }
 
 // visitTables visits the tables of m in key order, and checks their order and their totals.

@@ -26,18 +26,33 @@ func estimateStreamMemory(info *quire.ObjectInfo) int64 {
 	return min(2*info.Size, workersPerStream*workerMemoryBytes)
 }
 
+// transferBudget is the memory of the transfers in flight.
+type transferBudget struct {
+	available  *semaphore.Weighted
+	totalBytes int64
+}
+
+func (o Options) newTransferBudget() *transferBudget {
+	totalBytes := int64(o.getWorkerCount()) * workerMemoryBytes
+	return &transferBudget{semaphore.NewWeighted(totalBytes), totalBytes}
+}
+
+// acquireMemory waits also after a cancellation, so that no transfer is skipped without an error.
+func (b *transferBudget) acquireMemory(memoryBytes int64) (release func()) {
+	memoryBytes = min(max(memoryBytes, minTransferMemoryBytes), b.totalBytes)
+	_ = b.available.Acquire(context.Background(), memoryBytes)
+	return func() { b.available.Release(memoryBytes) }
+}
+
 // runTransfers calls dispatch, waits for its tasks, and returns the first error.
 func (o Options) runTransfers(ctx context.Context, dispatch func(ctx context.Context, submit transferSubmitter) error) error {
 	group, ctx := errgroup.WithContext(ctx)
-	budgetBytes := int64(o.getWorkerCount()) * workerMemoryBytes
-	budget := semaphore.NewWeighted(budgetBytes)
+	budget := o.newTransferBudget()
 	group.Go(func() error {
 		return dispatch(ctx, func(memoryBytes int64, task func() error) {
-			memoryBytes = min(max(memoryBytes, minTransferMemoryBytes), budgetBytes)
-			// A task runs also after a cancellation, so that none is skipped without an error.
-			_ = budget.Acquire(context.WithoutCancel(ctx), memoryBytes)
+			release := budget.acquireMemory(memoryBytes)
 			group.Go(func() error {
-				defer budget.Release(memoryBytes)
+				defer release()
 				return task()
 			})
 		})

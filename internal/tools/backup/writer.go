@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -13,8 +14,9 @@ import (
 // writer saves the objects of one snapshot.
 type writer struct {
 	*updater
-	snapshot *quire.Snapshot
-	bodies   snapshotBodies
+	// The pin of snapshot covers no hidden key. recordSnapshot has the same version, and pins those.
+	snapshot, recordSnapshot *quire.Snapshot
+	bodies                   snapshotBodies
 	// remoteBodies has the files of the large bodies at the start. It is nil for a local backup, whose files are read again.
 	remoteBodies map[digest]bool
 
@@ -57,7 +59,7 @@ func (w *writer) saveContents(ctx context.Context) (err error) {
 	return w.bodies.hold.Confirm(ctx)
 }
 
-// spoolJobs closes the snapshot once nothing needs its pin.
+// spoolJobs closes the snapshots once nothing needs their pins.
 func (w *writer) spoolJobs(ctx context.Context, jobs *spool) error {
 	err := w.options.runTransfers(ctx, func(ctx context.Context, submit transferSubmitter) error {
 		return w.readSnapshot(ctx, func(job *packJob) {
@@ -73,7 +75,7 @@ func (w *writer) spoolJobs(ctx context.Context, jobs *spool) error {
 		return err
 	}
 	jobs.endInput()
-	return w.snapshot.Close()
+	return errors.Join(w.snapshot.Close(), w.recordSnapshot.Close())
 }
 
 // readSnapshot passes the objects to addJob, and saves the history and the outcomes.
@@ -118,14 +120,14 @@ func (w *writer) listRemoteBodies() error {
 	return err
 }
 
+// lookUpRemoteBody reports whether the listing of bodiesName had the file name, or lacked it.
+// Neither holds for a local backup, or for a file whose removal may still take effect.
+func (w *writer) lookUpRemoteBody(name digest) (isListed, isUnlisted bool) {
+	return w.remoteBodies[name] && !w.HasPendingRemoval(formatFileName(bodiesName, name)), w.remoteBodies != nil && !w.remoteBodies[name]
+}
+
 // listObjects passes each table of the snapshot to addTable, with the saved packs that overlap it.
 func (w *writer) listObjects(ctx context.Context, addTable func(objects table, overlapping []savedPack) error) error {
-	// The pin of w.snapshot covers no hidden key.
-	recordSnapshot, err := w.client.SnapshotAt(w.snapshot.ShareWith(ctx), w.snapshot.Version(), quire.PinOnlyPrefix(keyspace.HiddenPrefix))
-	if err != nil {
-		return err
-	}
-	defer recordSnapshot.Close()
 	totalObjects, totalBytes, err := w.countObjects(ctx)
 	if err != nil {
 		return err
@@ -144,7 +146,7 @@ func (w *writer) listObjects(ctx context.Context, addTable func(objects table, o
 	var objects table
 	var packBytes int64
 	versions := versionWriter{writer: w}
-	for item, err := range scanSavedKeys(ctx, w.client, w.snapshot, recordSnapshot) {
+	for item, err := range scanSavedKeys(ctx, w.client, w.snapshot, w.recordSnapshot) {
 		if err == nil && !keyspace.IsHidden(item.Key) {
 			w.probe.addObject(&item.ObjectInfo)
 			err = versions.addObject(&item.ObjectInfo)

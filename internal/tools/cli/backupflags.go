@@ -27,7 +27,7 @@ type backupFlags struct {
 
 func registerBackupFlags(command *cobra.Command) *backupFlags {
 	f, flags := &backupFlags{options: backup.Options{FS: vfs.Default}}, command.Flags()
-	flags.UintVar(&f.options.WorkerCount, "parallel", backup.DefaultWorkerCount, "transfer `N` packs, or a quarter as many large bodies, at once")
+	flags.UintVar(&f.options.WorkerCount, "parallel", backup.DefaultWorkerCount, "transfer `N` packs at once, or 8 MiB of larger bodies for each")
 	flags.Var(&f.at, "at", "verify or restore the version, or RFC 3339 time, `T` (default: the latest)")
 	flags.StringVar(&f.keyFile, "backup-key", "", "`FILE` from \"quire cluster keygen --backup\" that encrypts the backup (default $QUIRE_BACKUP_KEY)")
 	flags.StringVar(&f.options.S3Endpoint, "s3-endpoint", "", "`URL` of the S3 server (default $AWS_ENDPOINT_URL, or Amazon S3)")
@@ -131,6 +131,8 @@ func annotateBackupError(err error) error {
 		annotated.hint = "Use a token without a prefix. A restore also needs the right to write, and admin to erase retentions or quotas. Only root or the token that began it can finish it."
 	case errors.Is(err, backup.ErrRestoreInProgress):
 		annotated.hint = "Run `quire restore` again to finish it, or `quire restore --abandon`."
+	case annotated.hasManyRequests && errors.Is(err, backup.ErrDamaged):
+		annotated.hint = "Replace the file from another copy of this backup, and run the same command again to finish it."
 	case annotated.hasManyRequests:
 		annotated.hint = strings.TrimSpace(defaultHints[getErrorCode(err)] + " Run the same command again to finish it.")
 	case errors.Is(err, backup.ErrNotBackup):

@@ -57,6 +57,11 @@ func (d *Directory) Open(name string) (io.ReadCloser, error) {
 	return readCloser{errorMappingReader{file, classifyReadError}, file}, nil
 }
 
+// OpenWithHints implements Storage.
+func (d *Directory) OpenWithHints(name string, _ ReadHints) (io.ReadCloser, error) {
+	return d.Open(name)
+}
+
 // Exists implements Storage.
 func (d *Directory) Exists(name string) (bool, error) {
 	_, err := d.fs.Stat(d.Locate(name))

@@ -53,7 +53,7 @@ func ApplyKey(inner Storage, key *Key, probeNames ...string) (Storage, error) {
 
 // readHeader returns the first bytes of a file, or none if it is absent or corrupt.
 func readHeader(files Storage, name string) (header []byte, err error) {
-	file, err := files.Open(name)
+	file, err := files.OpenWithHints(name, ReadHints{IsPartial: true})
 	if err == nil {
 		defer file.Close()
 		header, err = io.ReadAll(io.LimitReader(file, int64(len(ageMagic))))
@@ -88,7 +88,11 @@ func (e encryptedStorage) encryptName(name string) string {
 }
 
 func (e encryptedStorage) Open(name string) (io.ReadCloser, error) {
-	file, err := e.Storage.Open(e.encryptName(name))
+	return e.OpenWithHints(name, ReadHints{})
+}
+
+func (e encryptedStorage) OpenWithHints(name string, hints ReadHints) (io.ReadCloser, error) {
+	file, err := e.Storage.OpenWithHints(e.encryptName(name), hints)
 	if err != nil {
 		return nil, err
 	}

@@ -18,6 +18,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/aws/smithy-go"
+	"golang.org/x/sync/semaphore"
 )
 
 // s3Storage is a Storage under a prefix of a bucket. It needs a server whose listings include each completed write.
@@ -29,6 +30,10 @@ type s3Storage struct {
 	// prefix is empty or ends with "/".
 	prefix string
 	lease  *s3Lease
+	// extraParts is shared by the partWindow of each file.
+	extraParts *semaphore.Weighted
+	// cache is nil without EnableDownloadCache.
+	cache *downloadCache
 
 	removals pendingRemovals
 	// announcedRemovals maps the name of each open removal record of this writer to its names.

@@ -21,6 +21,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/smithy-go/logging"
 	"github.com/aws/smithy-go/middleware"
+	"golang.org/x/sync/semaphore"
 )
 
 const (
@@ -29,7 +30,7 @@ const (
 	maxRetryDelay   = 4 * time.Second
 	// stallTimeout ends a request that has neither sent nor received a byte.
 	stallTimeout           = time.Minute
-	maxIdleConnectionCount = 64
+	maxIdleConnectionCount = 512
 )
 
 // s3URLPattern captures the bucket and the path, which is not percent-encoded.
@@ -69,7 +70,7 @@ func OpenS3(ctx context.Context, location, endpoint string) (Storage, error) {
 		options.UsePathStyle = options.BaseEndpoint != nil
 		options.APIOptions = append(options.APIOptions, excludeEncodingFromSignature)
 	})
-	files := &s3Storage{ctx: ctx, leaseClient: client, bucket: bucket, prefix: prefix, lease: newS3Lease()}
+	files := &s3Storage{ctx: ctx, leaseClient: client, bucket: bucket, prefix: prefix, lease: newS3Lease(), extraParts: semaphore.NewWeighted(maxExtraPartCount)}
 	files.client = s3.New(client.Options(), s3.WithAPIOptions(files.addLeaseCheck))
 	return files, nil
 }
@@ -95,7 +96,7 @@ func setLoadOptions(options *config.LoadOptions) error {
 	}
 	options.HTTPClient = awshttp.NewBuildableClient().WithTransportOptions(func(transport *http.Transport) {
 		dial := transport.DialContext
-		transport.MaxIdleConnsPerHost = maxIdleConnectionCount
+		transport.MaxIdleConns, transport.MaxIdleConnsPerHost = maxIdleConnectionCount, maxIdleConnectionCount
 		transport.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
 			connection, err := dial(ctx, network, address)
 			if err != nil {

@@ -3,6 +3,7 @@ package storage
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
 	"net/http"
@@ -99,6 +100,72 @@ func TestS3Faults(t *testing.T) {
 		for _, cause := range []error{io.EOF, io.ErrUnexpectedEOF} {
 			if err := files.convertError("file", &url.Error{Op: "Get", Err: cause}); errors.Is(err, cause) {
 				t.Errorf("the error %v wraps %v", err, cause)
+			}
+		}
+	})
+
+	// The request of the second part or range waits for that of the third.
+	t.Run("PartsOfOneFileAreInFlightTogether", func(t *testing.T) {
+		hasThirdPart, hasThirdRange := make(chan struct{}), make(chan struct{})
+		files := openThroughProxy(t, serverURL, func(_ http.ResponseWriter, request *http.Request) bool {
+			part, byteRange := request.URL.Query().Get("partNumber"), request.Header.Get("Range")
+			var awaited chan struct{}
+			switch {
+			case part == "2":
+				awaited = hasThirdPart
+			case part == "3":
+				close(hasThirdPart)
+			case strings.HasPrefix(byteRange, fmt.Sprintf("bytes=%d-", partBytes)):
+				awaited = hasThirdRange
+			case strings.HasPrefix(byteRange, fmt.Sprintf("bytes=%d-", 2*partBytes)):
+				close(hasThirdRange)
+			}
+			if awaited != nil {
+				select {
+				case <-awaited:
+				case <-time.After(stallTimeout / 2):
+					t.Errorf("no further request began during part %q or range %q", part, byteRange)
+				}
+			}
+			return false
+		})
+		content := generateContent(2*partBytes + 1)
+		requireError(t, files.Write("file", bytes.NewReader(content)), nil)
+		requireContent(t, files, "file", content)
+		if !files.extraParts.TryAcquire(maxExtraPartCount) {
+			t.Error("a finished transfer has kept its share of the parts")
+		}
+	})
+
+	t.Run("FailedPartPublishesNothing", func(t *testing.T) {
+		files := openThroughProxy(t, serverURL, func(response http.ResponseWriter, request *http.Request) bool {
+			isRefused := request.URL.Query().Get("partNumber") == "2"
+			if isRefused {
+				_, _ = io.Copy(io.Discard, request.Body)
+				response.WriteHeader(http.StatusForbidden)
+			}
+			return isRefused
+		})
+		if err := files.Write("file", bytes.NewReader(make([]byte, 2*partBytes+1))); err == nil || !files.extraParts.TryAcquire(maxExtraPartCount) {
+			t.Errorf("the write returned %v, expected an error and the release of its parts", err)
+		}
+		requireNames(t, files, "")
+	})
+
+	t.Run("CacheNeverJoinsTwoContents", func(t *testing.T) {
+		const name = "packs/file"
+		for _, maxBytes := range []int64{1, firstRangeBytes, partBytes} {
+			files, content := openThroughProxy(t, serverURL, nil), generateContent(3*firstRangeBytes)
+			EnableDownloadCache(files, t.TempDir())
+			files.cache.maxBytes = maxBytes
+			requireError(t, files.Write(name, bytes.NewReader(content)), nil)
+			head, err := files.OpenWithHints(name, ReadHints{IsPartial: true, MayRepeat: true})
+			requireError(t, err, nil)
+			requireError(t, head.Close(), nil)
+			requireContent(t, files, name, content)
+			requireError(t, files.Write(name, bytes.NewReader(make([]byte, len(content)))), nil)
+			if _, err := readFile(files, name); err == nil || errors.Is(err, ErrCorrupt) {
+				t.Errorf("with a cache of %d bytes, the read of a replaced file returned %v, expected an error that is no damage", maxBytes, err)
 			}
 		}
 	})

@@ -19,6 +19,8 @@ var ErrLockLost = errcode.New(errcode.AlreadyExists, "this run has lost the lock
 type Storage interface {
 	// Open returns an error that wraps fs.ErrNotExist for an absent file.
 	Open(name string) (io.ReadCloser, error)
+	// OpenWithHints is Open for a caller that knows how it will use the file.
+	OpenWithHints(name string, hints ReadHints) (io.ReadCloser, error)
 	// Write creates or replaces a file atomically and durably. It publishes nothing if a read of content fails.
 	Write(name string, content io.Reader) error
 	Exists(name string) (bool, error)
@@ -40,6 +42,14 @@ type Storage interface {
 	Locate(name string) string
 	// IsRemote reports that a server checks each write and repairs its own copies, and that reads are costly.
 	IsRemote() bool
+}
+
+// ReadHints change the bytes that a remote Storage downloads, and never the result of a read.
+type ReadHints struct {
+	// IsPartial states that the caller may need only the start of the file.
+	IsPartial bool
+	// MayRepeat states that the same bytes may be read again. See EnableDownloadCache.
+	MayRepeat bool
 }
 
 // LockName starts the names of the files that Lock creates.
