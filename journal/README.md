@@ -194,6 +194,8 @@ Figures and names of tests here are history, taken at the commit that added them
 - [Backup format and resumption](backup.md)
 - [What a backup update may delete](backup-retention.md)
 - [Continuous backup to S3, and the restore of one prefix](offsite-backup.md)
+- [A hold instead of a backup's long pin](backup-holds.md)
+- [Backups and restores over a long link](backup-speed.md)
 - [Versions of another history](version-gaps.md)
 - [Transaction ids across restores and token changes](ids-across-restores.md)
 - [A watch costs what its prefix writes](watch-cost.md)
