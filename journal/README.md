@@ -636,6 +636,7 @@ A prefix gives the class: CI for an unreliable check, L for a loss, W for a wron
 - W55: [A leader of 0.5.0 refused the versions that a resumption had kept](bugs/bug-W55-mixed-resume-refuses-versions.md)
 - W56: [`restore --at TIME` omitted aborts from before that time](bugs/bug-W56-restore-at-time-omits-aborts.md)
 - W57: [A restore reported a committed id as aborted, and never finished](bugs/bug-W57-dropped-abort-beside-commit.md)
+- [After a leader's death, a transaction waited 250 ms for a write that had aborted](bugs/bug-leader-kill-leaves-a-registration.md)
 - R106: [A full voter with the longest log blocked elections](bugs/bug-R106-full-voter-with-the-longest-log.md)
 - W60: [An id that was aborted after the log's last commit committed after a restore](bugs/bug-W60-log-omits-last-aborts.md)
 - W61: [An empty retention table lost its undo log](bugs/bug-W61-empty-table-drops-undo-log.md)

@@ -69,4 +69,4 @@ and marked healthy nodes in two tests, so it stays. The wait is in the queues of
 At the 50/s of `TestFailureOfOneNodeDelaysTransactionsBriefly`, 3 of 42 runs exceeded 1 s, with at most 1,147 ms, so that test still allows 1.5 s.
 
 After a kill of the leader of three, 4 of 830 simulated runs had a transaction of 309 to 340 ms, above that test's 300 ms, although the election took under 90 ms in each.
-None of 879 runs before this work had one, nor any of 346 just after it. The cause is not known.
+None of 879 runs before this work had one, nor any of 346 just after it. [The cause](bugs/bug-leader-kill-leaves-a-registration.md) was in the folder turns.

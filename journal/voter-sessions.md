@@ -50,7 +50,9 @@ Both models gained two hosts for each voter, and restarts on either with any ima
 | A dormancy and its end | 2 | 2 | 1,357,272 | None |
 | One of 3 replaced | 2 | 2 | 28,869,744 | None |
 | A resumption | 3 | 2 | 18,888,702 | None |
-FIVE
+| 5 voters | 2 | 2 | 53,978,831 | None |
+
+The last three rows need `-consensus.hugemodel` too, and ran once.
 
 | Part removed | Counterexample |
 |---|---|

@@ -51,6 +51,8 @@ func checkElectionCommand(t *testing.T, name, expectedWarning string) {
 	runCommand(t, "cluster", "resume", endpointFlag).requireExitCode(0)
 	requireNoError(t, cluster.Kill(2))
 	requireNoError(t, cluster.Kill(1))
+	requireNoError(t, cluster.Kill(0))
+	requireNoError(t, cluster.Restart(0))
 	requireNoError(t, cluster.Restart(1))
 
 	waitUntil(t, "the status names the operator's step", func() bool {
