@@ -27,6 +27,8 @@ const (
 	// timeoutBurstCount timeouts, a reader's further ones are timeoutSpacing apart.
 	timeoutBurstCount = 4
 	timeoutSpacing    = 400 * time.Millisecond
+	// maxHedgeCount bounds the fetches of one demand. A stall of the log makes every demand for a future version late.
+	maxHedgeCount = 2
 	// maxWindowBytes bounds the frames that a node retains for its slowest reader.
 	maxWindowBytes = 32 << 20
 )
@@ -164,7 +166,7 @@ func (c *Client) readStreamOrHedge(ctx context.Context, request Request) (Page, 
 		page   Page
 		result streamResult
 	}
-	first, _ := hedge.Run(ctx, &c.demandHedges, 1+len(voters), 0, func(ctx context.Context, index int) (answer, error) {
+	first, _ := hedge.Run(ctx, &c.demandHedges, 1+min(len(voters), maxHedgeCount), 0, func(ctx context.Context, index int) (answer, error) {
 		if index == 0 {
 			// The frames of a relay that lags would otherwise cancel each hedge.
 			request := request
