@@ -57,6 +57,7 @@ Figures and names of tests here are history, taken at the commit that added them
 - [A spare bundle holder](spare-bundle-holder.md)
 - [Bundles travel with the feed](feed-relay.md)
 - [One pushed stream for each node](feed-stream.md), [slices of bundles](bundle-slices.md), and [their relays on gateways](slice-relays.md)
+- [The feed of a replica whose reader waits, and one way to distribute bundles](waiting-readers.md)
 - [Costs of applying a commit](apply-costs.md)
 - [A journal that refers to the bundle log](shared-bundles.md)
 - [Disk bytes of a commit](disk-bytes.md)
@@ -108,6 +109,7 @@ Figures and names of tests here are history, taken at the commit that added them
 - [Reads through a gateway, or directly from replicas](direct-reads.md)
 - [One read path: the gateway that owns the folder](read-owners.md)
 - [Batches of reads, by storage node and by read round](read-batches.md)
+- [The reads of `peak` beside the transactions](reads-beside-transactions.md)
 - [Downloads over gRPC and JSON were compressed](interface-speeds.md)
 
 ## Blobs

@@ -1,5 +1,7 @@
 # Gateways relay the slices at high rates
 
+These relays were [removed](waiting-readers.md).
+
 **Problem.** Four followers received every slice and sent it to each reader. On 59 machines at 44,000 commits/s they took in 3.8 KB per commit and sent 4.9 KB.
 At 100,000/s each would send 122 MB/s, and two of them 45 MB/s of [log entries](log-fan-out.md) besides, on links of 200 MB/s. At 60,000/s offered, the feed took about half of a
 follower's CPU, and its one routing goroutine 43% of a core. More nodes added no capacity.

@@ -12,7 +12,7 @@ import (
 const maxSubscribersPerRelay = 100
 
 // Relays assigns each node the voter whose feed it follows. Gateways push every batch to all serving voters,
-// so any of them can attach the bundles to a frame or a page. See journal/feed-relay.md and journal/voter-isolation.md.
+// so any of them can attach the bundles to a frame or a page. See journal/waiting-readers.md and journal/voter-isolation.md.
 type Relays struct {
 	voters, serving []topology.NodeID
 	// pushTargets are the serving voters, and those whose replica follows their own feed.

@@ -83,7 +83,7 @@ func (p *writePacer) getDeferral() time.Duration {
 }
 
 // AsDeferrable returns m for requests that may wait a few milliseconds on a dense connection, to share a packet with later ones.
-// They delay no other request.
+// They delay no other request. See journal/reads-beside-transactions.md.
 func (m Method[Request, Response, RequestPointer, ResponsePointer]) AsDeferrable() Method[Request, Response, RequestPointer, ResponsePointer] {
 	m.info.isDeferrable = true
 	return m
