@@ -214,6 +214,26 @@ func TestScrubRepairsADamagedFragment(t *testing.T) {
 	})
 }
 
+func TestHoldersRestoreStubsThatEveryMemberHasLost(t *testing.T) {
+	runCodingTest(t, func(t *testing.T, f *codingFixture) {
+		f.codeChunks()
+		f.waitUntil("the replicas have left the packs", func() bool { return f.getPackBytes(1)+f.getPackBytes(2)+f.getPackBytes(3) < erasure.MinChunkBytes })
+		for _, id := range codedMembers {
+			packs := f.listFiles(id, "chunks/packs", ".wal")
+			f.stopNode(id)
+			for _, pack := range packs {
+				requireNoError(t, f.getFS(id).Remove(pack))
+			}
+		}
+		for _, id := range codedMembers {
+			f.startNode(id, f.getFS(id))
+		}
+		if time.Sleep(2 * auditInterval); f.countStubs(codedMembers...) != 3*len(f.chunks) || len(f.getReport(1).UnverifiedGroups) > 0 {
+			t.Errorf("the members have %d stubs, and one reports %v", f.countStubs(codedMembers...), f.getReport(1))
+		}
+	})
+}
+
 func TestSuccessorIsCopiedOnlyWithEveryFragment(t *testing.T) {
 	runCodingTest(t, func(t *testing.T, f *codingFixture) {
 		f.codeChunks()

@@ -109,19 +109,21 @@ func (a *fragmentAudit) auditSet(ctx context.Context) error {
 			verifiedIDs = append(verifiedIDs, member)
 		}
 	}
+	// Members that have lost a stub may stay unverified until they have it again. The end of a move starts another audit.
+	mayRestore := len(errs) == 0 && a.group.MoveEpoch == 0
 	if !intersectsEveryQuorum(a.group, verifiedIDs) || a.firstErr != nil {
-		return errors.Join(append(errs, cmp.Or(a.firstErr, fmt.Errorf("only the members %v are verified", verifiedIDs)))...)
+		errs = append(errs, cmp.Or(a.firstErr, fmt.Errorf("only the members %v are verified", verifiedIDs)))
+	} else {
+		a.mutex.Lock()
+		if a.state.damageCount == damageCount {
+			a.state.auditedEpoch = a.group.Coding.Epoch
+		}
+		a.mutex.Unlock()
 	}
-	a.mutex.Lock()
-	if a.state.damageCount == damageCount {
-		a.state.auditedEpoch = a.group.Coding.Epoch
+	if mayRestore {
+		errs = append(errs, a.restoreStubs(ctx, a.extraBuckets))
 	}
-	a.mutex.Unlock()
-	// The end of a move starts another audit.
-	if len(errs) > 0 || a.group.MoveEpoch != 0 {
-		return errors.Join(errs...)
-	}
-	if err := a.restoreStubs(ctx, a.extraBuckets); err != nil {
+	if err := errors.Join(errs...); err != nil || !mayRestore {
 		return err
 	}
 	if (a.group.Coding.IsDecoding || a.group.IsSealed) && a.checkFragmentsUnneeded(ctx, a.group) == nil {

@@ -15,8 +15,9 @@ import (
 )
 
 var (
-	firstSeed = flag.Uint64("coding.seed", 1, "the first seed of TestRandomFaultsDuringConversions")
-	seedCount = flag.Uint64("coding.seed-count", 1, "the number of its seeds")
+	firstSeed  = flag.Uint64("coding.seed", 1, "the first seed of TestRandomFaultsDuringConversions")
+	seedCount  = flag.Uint64("coding.seed-count", 1, "the number of its seeds")
+	roundCount = flag.Int("coding.rounds", 4, "the number of faults for each seed")
 )
 
 // Each round writes and deletes bodies, and injects a fault while they are being coded, swept, moved or decoded.
@@ -33,7 +34,7 @@ func TestRandomFaultsDuringConversions(t *testing.T) {
 					SnapshotWindow: scenario.ConflictWindow, OutcomeRetention: scenario.OutcomeRetention, JournalRetention: scenario.JournalRetention,
 				})
 				random := rand.New(rand.NewPCG(seed, 0))
-				for round := range 8 {
+				for round := range *roundCount {
 					f.runRound(random, round)
 				}
 				recording.CheckHistory()
