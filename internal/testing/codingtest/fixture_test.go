@@ -235,9 +235,9 @@ func (f *fixture) findCopies(bodies map[string][]byte, indexes []int) map[string
 		f.requireNoError(err)
 		found[key], fragmentsByKey[key] = &copies{}, fragments
 	}
+	// The short search is faster. A torn copy may lie beside an intact one.
 	containsWhole := func(content, data []byte) bool {
-		position := bytes.LastIndex(content, data[len(data)/2:][:markerBytes]) - len(data)/2
-		return position >= 0 && bytes.HasPrefix(content[position:], data)
+		return bytes.Contains(content, data[len(data)/2:][:markerBytes]) && bytes.Contains(content, data)
 	}
 	for _, index := range indexes {
 		chunks, fragments := f.readPacks(index, "/blob/chunks/packs"), f.readPacks(index, "/blob/fragments/packs")
