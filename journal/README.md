@@ -232,6 +232,7 @@ A prefix gives the class: CI for an unreliable check, L for a loss, W for a wron
 - [One tenant's abandoned HTTP writes lowered the limit of all](bugs/bug-abandoned-uploads-lower-the-limit.md)
 - [An interrupted fallocate counted as a failure](bugs/bug-interrupted-fallocate.md)
 - [A stalled disk blocked the copies that replace it](bugs/bug-staged-import-waits-for-a-stalled-source.md)
+- [A purge left the torn tail of a pack on disk](bugs/bug-purge-keeps-torn-tail.md)
 - [One damaged old value kept a replica from supplying any range](bugs/bug-staged-import-reads-unrelated-damage.md)
 - CI1: [A turn was granted at an expired version](bugs/bug-CI1-turn-at-expired-version.md)
 - CI2: [A test counted a resent feed page as a second delivery](bugs/bug-CI2-bundle-counted-twice.md)

@@ -3,6 +3,8 @@ package blob
 import (
 	"cmp"
 	"context"
+	"errors"
+	"io/fs"
 	"maps"
 	"slices"
 
@@ -63,7 +65,7 @@ func (s *chunkStore) runCompactionRound(ctx context.Context, livePercent int64, 
 	packs := s.packs.ListSegments()
 	// From here on, no index row starts to point to a pack below indexedBelow.
 	indexedBelow := s.tracker.observeSegment(packs[len(packs)-1].Number)
-	usagesByNumber, err := s.measurePacks(ctx, packs)
+	usagesByNumber, err := s.measurePacks(ctx, packs, livePercent)
 	if err != nil {
 		return false, err
 	}
@@ -96,8 +98,16 @@ func (s *chunkStore) runCompactionRound(ctx context.Context, livePercent int64, 
 	return hasMore, nil
 }
 
-func (s *chunkStore) measurePacks(ctx context.Context, packs []wal.SegmentInfo) (packUsages, error) {
+// measurePacks returns what packUsage.isSparse needs for livePercent.
+func (s *chunkStore) measurePacks(ctx context.Context, packs []wal.SegmentInfo, livePercent int64) (packUsages, error) {
 	usages := newPackUsages(packs)
+	for index := 0; index < len(packs)-1 && livePercent == anyGarbagePercent; index++ {
+		var err error
+		// A torn record may be part of a chunk that was stored again, and then purged.
+		if usages[packs[index].Number].hasTornTail, err = s.packs.HasTornTail(packs[index]); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+	}
 	for _, number := range s.unindexed.listRetainedSegments() {
 		if usage := usages[number]; usage != nil {
 			usage.isUnindexed = true

@@ -35,7 +35,7 @@ func (k *storeKeeper) erasePacks(ctx context.Context) error {
 	ctx, cancel := k.limitToLifetime(ctx)
 	defer cancel()
 	return k.useChunks(func(chunks *chunkStore) error {
-		usages, err := chunks.measurePacks(ctx, chunks.packs.ListSegments())
+		usages, err := chunks.measurePacks(ctx, chunks.packs.ListSegments(), anyGarbagePercent)
 		if err != nil {
 			return err
 		}

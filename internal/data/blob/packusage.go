@@ -14,6 +14,8 @@ type packUsage struct {
 	entryCount int
 	// isUnindexed says that the pack may have further chunks, so it is never removed.
 	isUnindexed bool
+	// hasTornTail is set only for an erasure.
+	hasTornTail bool
 }
 
 func (u packUsage) isSparse(livePercent int64) bool {
@@ -23,7 +25,7 @@ func (u packUsage) isSparse(livePercent int64) bool {
 	}
 	recordBytes := u.Bytes - wal.SegmentOverheadBytes
 	if livePercent == anyGarbagePercent {
-		return u.IsDamaged || u.liveBytes < recordBytes
+		return u.IsDamaged || u.hasTornTail || u.liveBytes < recordBytes
 	}
 	return u.IsDamaged || u.liveBytes*100 <= recordBytes*livePercent
 }

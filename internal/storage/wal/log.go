@@ -395,6 +395,12 @@ func (l *Log) ListSegments() []SegmentInfo {
 	return infos
 }
 
+// HasTornTail reports whether the file of a segment that is not active has bytes after its records, as a crash or a failed append leaves.
+func (l *Log) HasTornTail(segment SegmentInfo) (bool, error) {
+	info, err := l.options.FS.Stat(l.getPath(segment.Number, segmentSuffix))
+	return err == nil && info.Size() > segment.Bytes, err
+}
+
 // Close syncs the log and records its length, so that any later loss of its tail is detected.
 func (l *Log) Close() error {
 	l.appendLock <- struct{}{}

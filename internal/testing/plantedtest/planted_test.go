@@ -535,6 +535,11 @@ var defects = []defect{
 		"cluster/placement", "TestRemovalLeavesSix", `beside 3 incomplete`,
 	},
 	{
+		"erasure_keeps_torn_tail",
+		"data/blob/packusage.go", "u.hasTornTail || ", "",
+		"data/blob", "TestErasureRemovesTheTornTail", `outlasted the erasure`,
+	},
+	{
 		"trust_spilled_marks",
 		"data/collector/markset.go", "checksum != block.checksum {", "checksum == 0 {",
 		"data/collector", "TestDamagedSpillFile", `damaged marks were served`,
