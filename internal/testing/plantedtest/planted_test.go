@@ -205,7 +205,7 @@ var defects = []defect{
 	},
 	{
 		"audit_with_unverified_index",
-		"data/blob/holder.go", "if !chunks.isVerified.Load() {", "if false {",
+		"data/blob/storekeeper.go", "if !chunks.isVerified.Load() {", "if false {",
 		"data/blob", "TestUnverifiedHolderConfirmsNoChunkOfAMissingPack", `the request for audit returned error <nil>`,
 	},
 	{
