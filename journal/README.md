@@ -216,6 +216,7 @@ Figures and names of tests here are history, taken at the commit that added them
 - [Checking searches and watches](index-checking.md)
 - [Wrong results that were only documented](documented-caveats.md)
 - [Independent check of the promises](promise-check.md)
+- [The second record checker is part of the project](record-checker.md)
 - [Check of release 0.5.0 against its promises](release-check.md)
 - [Reviews of changed tests and rules](test-reviews.md)
 - [An attempt to lose a byte in the storage changes of 0.7.0](storage-trial.md)
