@@ -65,7 +65,8 @@ func (t *Tx) prepareRequest(ctx context.Context) error {
 			return err
 		}
 	}
-	request := &quirev1.CommitRequest{Reads: t.reads.buildDependencies(), Writes: t.buildWriteMessages()}
+	// Only a cluster that has finalized release 0.7.0 issues read tickets.
+	request := &quirev1.CommitRequest{Reads: t.reads.buildDependencies(t.session.readTicket != nil), Writes: t.buildWriteMessages()}
 	request.DescribesLease, request.TurnHoldMs = t.canRetry, uint32(defaultTurnHold.Milliseconds())
 	request.HeldLease = t.heldLease
 	request.IgnoresRestore = t.session.client.ignoresRestores.Load()

@@ -10,8 +10,10 @@ import (
 
 // readSet holds what a transaction has read from its snapshot. A nil readSet records nothing.
 type readSet struct {
-	keys  []string
-	scans []*scanRecord
+	keys []string
+	// witnesses holds one key under each listed child prefix, of which only the existence matters.
+	witnesses []string
+	scans     []*scanRecord
 	// destinations holds the keys of addKeyRange.
 	destinations []string
 }
@@ -60,7 +62,7 @@ func (s *scanRecord) addItem(item *ListItem, witness string) {
 		s.children = append(s.children, item.Key)
 	}
 	if witness != "" {
-		s.reads.addKey(witness)
+		s.reads.witnesses = append(s.reads.witnesses, witness)
 	}
 }
 
@@ -86,8 +88,8 @@ func (s *scanRecord) appendRanges(ranges []keyspace.Range) []keyspace.Range {
 	return append(ranges, keyspace.GetListingGaps(s.prefix, scanned, s.children)...)
 }
 
-// buildDependencies returns the read set without duplicates.
-func (r *readSet) buildDependencies() []*quirev1.ReadDependency {
+// buildDependencies returns the read set without duplicates. Without acceptsWitnesses, each witness is an ordinary key.
+func (r *readSet) buildDependencies(acceptsWitnesses bool) []*quirev1.ReadDependency {
 	var ranges []keyspace.Range
 	for _, scan := range r.scans {
 		ranges = scan.appendRanges(ranges)
@@ -104,12 +106,21 @@ func (r *readSet) buildDependencies() []*quirev1.ReadDependency {
 			mergedDestinations = append(mergedDestinations, keyRange)
 		}
 	}
+	if !acceptsWitnesses {
+		r.keys, r.witnesses = append(r.keys, r.witnesses...), nil
+	}
 	slices.Sort(r.keys)
-	r.keys = slices.Compact(r.keys)
+	slices.Sort(r.witnesses)
+	r.keys, r.witnesses = slices.Compact(r.keys), slices.Compact(r.witnesses)
 
-	dependencies := make([]*quirev1.ReadDependency, 0, len(r.keys)+len(rangeSet))
+	dependencies := make([]*quirev1.ReadDependency, 0, len(r.keys)+len(r.witnesses)+len(rangeSet))
 	for _, key := range r.keys {
 		dependencies = append(dependencies, &quirev1.ReadDependency{Target: &quirev1.ReadDependency_Key{Key: key}})
+	}
+	for _, witness := range r.witnesses {
+		if _, isRead := slices.BinarySearch(r.keys, witness); !isRead {
+			dependencies = append(dependencies, &quirev1.ReadDependency{Target: &quirev1.ReadDependency_Witness{Witness: witness}})
+		}
 	}
 	for _, scanned := range append(rangeSet, mergedDestinations...) {
 		keyRange := &quirev1.KeyRange{Start: []byte(scanned.Start), End: []byte(scanned.End)}

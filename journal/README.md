@@ -72,6 +72,7 @@ Figures and names of tests here are history, taken at the commit that added them
 - [One admission mechanism](admission.md)
 - [Retries of Python, TypeScript and S3 callers](retries-of-other-clients.md)
 - [Turns and leases of Python, TypeScript and HTTP callers](turns-of-other-clients.md)
+- [A listing depends on the existence of its witnesses](listing-witnesses.md)
 - [Busy neighbors](neighbors.md)
 - [What a small commit waits for beside bulk work](bulk-yielding.md)
 - [Manifests inline or by reference](inline-limits.md)

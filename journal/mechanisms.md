@@ -53,7 +53,7 @@ HTTP and S3 writes depend on their key, so that a late one aborts. Those of one 
 consecutive records of one entry, of which each commits if the previous one has.
 
 A listing with a delimiter depends on its direct children, on the gaps between its child prefixes, and on one witness
-key under each child prefix. Writes deeper in an existing subtree do not conflict with it.
+key under each child prefix, [which must still exist](listing-witnesses.md). Writes deeper in an existing subtree do not conflict with it.
 
 With f = 1, two of the three syncs decide steps 3 and 4. So while batches are less than 5 ms apart, one holder and one
 voter defer their syncs, and cover 5 ms of batches with each. Their acknowledgements count like any other. If one of

@@ -145,6 +145,20 @@ func testConflicts(t *testing.T, s scenario) {
 	writeOnce := sync.OnceFunc(func() { s.putObject(t, s.prefix+"later", "new") })
 	requireValues(t, d.runCommand(s.newTransaction("get ~/a", "pause", "get ~/later").withPauseHandler(writeOnce)), "new", "absent")
 
+	// A listing depends only on the existence of a child prefix, whether or not it covers the written key.
+	for _, key := range []string{"~/b/manifest", "~/result"} {
+		attemptCount := 0
+		d.runCommand(s.newTransaction("list ~/b/", "pause", "put "+key).withPauseHandler(func() {
+			attemptCount++
+			requireEqual(t, "number of attempts", attemptCount, 1)
+			s.putObject(t, s.prefix+"b/child/x", "newer")
+		}))
+	}
+	requireValues(t, d.runCommand(s.newTransaction("list ~/b/", "pause", "put ~/result").withFirstPauseHandler(func() {
+		_, err := s.rootClient.Delete(t.Context(), s.prefix+"b/child/x")
+		requireNoError(t, err)
+	})), s.prefix+"b/manifest")
+
 	// A newer write of a key that was not read causes a resend with a newer guard version.
 	writeOnce = sync.OnceFunc(func() { s.putObject(t, s.prefix+"unread", "earlier") })
 	d.runCommand(s.newTransaction("get ~/a", "pause", "put ~/unread later").withPauseHandler(writeOnce))

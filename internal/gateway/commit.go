@@ -164,11 +164,11 @@ func (g *Gateway) certifyRequest(ctx context.Context, request *quirev1.CommitReq
 	if err == nil {
 		err = cmp.Or(restoreTransferTimes(request.Writes, mutations), removeInheritedPromotions(request, mutations))
 	}
+	if err == nil {
+		err = g.protectRecord(ctx, attempt)
+	}
 	if err != nil {
 		return err
-	}
-	if attempt.guard != nil {
-		attempt.guard.protectRecord(attempt, g.getTokenScopes())
 	}
 	err = g.submitMutations(ctx, attempt, mutations)
 	if attempt.outcome.Status == certifier.StatusCommitted {

@@ -157,8 +157,9 @@ func (g *Gateway) leaseRecord(ctx context.Context, attempt *commitAttempt, store
 	}
 	switch {
 	case guard != nil:
-		err = guard.checkVersion(ctx, attempt.guardVersion)
-		guard.protectRecord(attempt, g.getTokenScopes())
+		if err = guard.checkVersion(ctx, attempt.guardVersion); err == nil {
+			err = g.protectRecord(ctx, attempt)
+		}
 		stored.Run.Records[0] = certifier.AppendRecord(nil, record)
 	case hasNewerWrite || grant.GuardGroup != 0 && attempt.lease.reservedMs != 0:
 		err = errLeasePending

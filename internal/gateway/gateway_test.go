@@ -176,7 +176,7 @@ func TestListingDependencyIgnoresExistingSubtreesOnly(t *testing.T) {
 		for _, test := range []struct {
 			key        string
 			isConflict bool
-		}{{"d/sub/b", false}, {"e", false}, {"d/other", true}, {"d/new/a", true}, {"d/sub/a", true}} {
+		}{{"d/sub/b", false}, {"e", false}, {"d/other", true}, {"d/new/a", true}, {"d/sub/a", false}} {
 			request := newRequest(newPut("result", ""))
 			request.Snapshot = f.commitWrites(newPut(test.key, "")) - 1
 			request.Reads = []*quirev1.ReadDependency{{Target: &quirev1.ReadDependency_Listing{Listing: "d/"}}}

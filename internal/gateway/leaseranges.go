@@ -44,7 +44,7 @@ func newLeaseRequest(protected, writes keyspace.RangeSet) *sequencerpb.LeaseRequ
 func (g *Gateway) sealLease(ctx context.Context, attempt *commitAttempt, heldLease []byte) ([]byte, error) {
 	record := &attempt.record
 	writes := buildRangeSet(record.WriteKeys, nil)
-	protected, missCount := buildRangeSet(record.ReadKeys, record.ReadRanges).Union(writes), uint32(0)
+	protected, missCount := buildRangeSet(slices.Concat(record.ReadKeys, attempt.reads.witnesses), record.ReadRanges).Union(writes), uint32(0)
 	// heldLease is empty for most attempts, and has an invalid signature after a key rotation.
 	if held, err := g.openLease(ctx, heldLease); err == nil {
 		var widened keyspace.RangeSet

@@ -99,7 +99,7 @@ func (g *Gateway) planCommit(ctx context.Context, attempt *commitAttempt, writes
 		}
 	}
 	record.ReadKeys, record.ReadRanges = sortDistinct(reads.keys), keyspace.NewRangeSet(reads.ranges...)
-	if readCount := len(record.ReadKeys) + 2*len(record.ReadRanges); readCount > keyspace.MaxReadCount {
+	if readCount := len(record.ReadKeys) + len(reads.witnesses) + 2*len(record.ReadRanges); readCount > keyspace.MaxReadCount {
 		return nil, newReadLimitError(readCount)
 	}
 	if err := checkSpace(g.config.View.GetState(), written); err != nil {

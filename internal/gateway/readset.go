@@ -21,7 +21,9 @@ const (
 type readSet struct {
 	keys   []string
 	ranges []keyspace.Range
-	// listedPrefixes are delimited listings that expandListings has not yet turned into keys and ranges.
+	// witnesses are keys of which only the existence matters. They are sorted and distinct after expandListings.
+	witnesses []string
+	// listedPrefixes are delimited listings that expandListings has not yet turned into witnesses and ranges.
 	listedPrefixes []string
 }
 
@@ -43,6 +45,9 @@ func (r *readSet) addDependency(message *quirev1.ReadDependency) error {
 	case *quirev1.ReadDependency_Key:
 		r.keys = append(r.keys, target.Key)
 		return keyspace.ValidateKey(target.Key)
+	case *quirev1.ReadDependency_Witness:
+		r.witnesses = append(r.witnesses, target.Witness)
+		return keyspace.ValidateKey(target.Witness)
 	case *quirev1.ReadDependency_Prefix:
 		r.ranges = append(r.ranges, keyspace.NewPrefixRange(target.Prefix))
 		return keyspace.ValidatePrefix(target.Prefix)
@@ -57,13 +62,12 @@ func (r *readSet) addDependency(message *quirev1.ReadDependency) error {
 		r.ranges = append(r.ranges, keyspace.Range{Start: string(start), End: string(end)}.Intersect(keyspace.FullRange))
 		return cmp.Or(validateBound("range start", start), validateBound("range end", end))
 	default:
-		return errcode.New(errcode.InvalidArgument, "no target is set; expected key, prefix, range or listing")
+		return errcode.New(errcode.InvalidArgument, "no target is set; expected key, prefix, range, listing or witness")
 	}
 }
 
 // expandListings repeats each listing at the snapshot to learn its gaps and witnesses.
 func (r *readSet) expandListings(ctx context.Context, shards shardReader, snapshot keyspace.Version, chargeBytes func(int) error) error {
-	firstWitnessIndex := len(r.keys)
 	for _, prefix := range sortDistinct(r.listedPrefixes) {
 		var witnesses []string
 		options := shard.ListOptions{Range: keyspace.NewPrefixRange(prefix), Prefix: prefix, IsDelimited: true}
@@ -72,7 +76,7 @@ func (r *readSet) expandListings(ctx context.Context, shards shardReader, snapsh
 				// A witness from another node shares its memory with the descriptors of the page.
 				witnesses = append(witnesses, strings.Clone(witness))
 			}
-			if readCount := len(r.keys) - firstWitnessIndex + len(witnesses); readCount > keyspace.MaxReadCount {
+			if readCount := len(r.witnesses) + len(witnesses); readCount > keyspace.MaxReadCount {
 				return newReadLimitError(readCount)
 			}
 			byteCount := 0
@@ -84,9 +88,10 @@ func (r *readSet) expandListings(ctx context.Context, shards shardReader, snapsh
 		if err != nil {
 			return err
 		}
-		r.keys = append(r.keys, witnesses...)
+		r.witnesses = append(r.witnesses, witnesses...)
 		r.ranges = append(r.ranges, keyspace.GetListingGaps(prefix, options.Range, witnesses)...)
 	}
+	r.witnesses = sortDistinct(r.witnesses)
 	return nil
 }
 

@@ -250,6 +250,8 @@ func (s scope) checkDependency(dependency *quirev1.ReadDependency) error {
 	switch target := dependency.GetTarget().(type) {
 	case *quirev1.ReadDependency_Key:
 		return s.checkKey("read key", target.Key)
+	case *quirev1.ReadDependency_Witness:
+		return s.checkKey("read witness", target.Witness)
 	case *quirev1.ReadDependency_Prefix:
 		return s.checkKey("read prefix", target.Prefix)
 	case *quirev1.ReadDependency_Listing:
@@ -261,7 +263,7 @@ func (s scope) checkDependency(dependency *quirev1.ReadDependency) error {
 		}
 		return nil
 	default:
-		return errcode.New(errcode.InvalidArgument, "a read has no target; expected key, prefix, range or listing")
+		return errcode.New(errcode.InvalidArgument, "a read has no target; expected key, prefix, range, listing or witness")
 	}
 }
 

@@ -64,7 +64,7 @@ func appendTextFields(names []string, message protoreflect.MessageDescriptor) []
 // A new string or bytes field in a request that a prefix token may send could name a key.
 func TestEveryTextFieldOfAnObjectRequestIsReviewed(t *testing.T) {
 	confined := strings.Fields(`Get.key List.prefix ReadBodyRequest.key PinSnapshotRequest.prefix WatchRequest.prefix TakeTurnRequest.name TakeTurnRequest.prefixes
-		ReadDependency.key ReadDependency.prefix ReadDependency.listing KeyRange.start KeyRange.end
+		ReadDependency.key ReadDependency.prefix ReadDependency.listing ReadDependency.witness KeyRange.start KeyRange.end
 		Put.key Delete.key Transfer.from Transfer.to SearchRequest.scope SearchRequest.prefix LocateShardsRequest.prefix ConfirmSnapshotRequest.keys
 		ResolveVersionsRequest.keys
 		ListQuotasRequest.prefix ListQuotasRequest.start GetUsageRequest.prefix ListUsageRequest.prefix ListUsageRequest.start

@@ -14,6 +14,7 @@ import (
 
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/base/lifetime"
+	"github.com/palisade-docs/quire/internal/base/release"
 	"github.com/palisade-docs/quire/internal/rpc/transport"
 	"github.com/palisade-docs/quire/internal/testing/history"
 )
@@ -123,11 +124,14 @@ func (l *Load) startWorkers(ctx context.Context, output io.Writer) error {
 	if len(listing.Entries) > 0 {
 		return fmt.Errorf("prefix %q already has key %q; a history must start with an empty prefix", options.Prefix, listing.Entries[0].Key)
 	}
+	// A token without the right to this call gets the weaker check.
+	status, err := client.store.GetClusterStatus(ctx)
+	isFinalized := err == nil && status.ClusterVersion >= int(release.ClusterVersion7)
 	l.startVersion, l.recorder.newestVersion = listing.Version, listing.Version
 	l.recorder.Writer = history.NewWriter(output, history.Header{
 		Prefix: options.Prefix, StartVersion: listing.Version, IsExclusive: options.IsExclusive,
 		SnapshotWindow: options.SnapshotWindow, OutcomeRetention: cmp.Or(options.OutcomeRetention, minOutcomeRetention),
-		JournalRetention: options.JournalRetention, IsRetained: options.IsRetained,
+		JournalRetention: options.JournalRetention, IsRetained: options.IsRetained, IgnoresWitnessOverwrites: isFinalized,
 	})
 	for _, worker := range workers {
 		l.workers.Start(func(stopCtx context.Context) { worker.run(ctx, stopCtx) })

@@ -75,7 +75,9 @@ func TestDoctoredHistoryFails(t *testing.T) {
 		{"a read range was overwritten", RuleReadSet, "move", func(_ *script, o operations) { o["move"].Dependencies[0].IsRecursive = true }},
 		{"a key appeared in a gap", RuleReadSet, "move", func(_ *script, o operations) { o["nested"].Writes[0].Key = "d/b" }},
 		{"a child prefix appeared", RuleReadSet, "move", func(_ *script, o operations) { o["nested"].Writes[0].Key = "d/t/1" }},
-		{"the first key of a child prefix was written", RuleReadSet, "move", func(_ *script, o operations) { o["nested"].Writes[0].Key = "d/s/1" }},
+		{"the first key of a child prefix was deleted", RuleReadSet, "move", func(_ *script, o operations) {
+			o["nested"].Writes[0] = Write{Kind: WriteDelete, Key: "d/s/1"}
+		}},
 		{"a destination was written", RuleReadSet, "move", func(_ *script, o operations) { o["nested"].Writes[0].Key = "e/a" }},
 		{"a source was written", RuleReadSet, "move", func(_ *script, o operations) {
 			o["nested"].Writes[0].Key, o["move"].Dependencies = "d/a", nil
@@ -120,6 +122,10 @@ func TestDoctoredHistoryFails(t *testing.T) {
 		{"a valid request is invalid", RuleTrueRefusal, "refused", func(_ *script, o operations) { o["refused"].Error = ErrorInvalidArgument }},
 		{"an abort without a later write", RuleTrueConflict, "abort", func(_ *script, o operations) { o["abort"].Dependencies = []Query{{Key: "d/absent"}} }},
 		{"an abort for a write inside a child prefix", RuleTrueConflict, "abort", func(_ *script, o operations) {
+			o["abort"].Snapshot, o["abort"].Dependencies[0].StartKey = 2, "d/b"
+		}},
+		{"an abort for an overwrite of the first key of a child prefix", RuleTrueConflict, "abort", func(s *script, o operations) {
+			s.header.IgnoresWitnessOverwrites, o["nested"].Writes[0].Key = true, "d/s/1"
 			o["abort"].Snapshot, o["abort"].Dependencies[0].StartKey = 2, "d/b"
 		}},
 		{"an abort for a write past the limit", RuleTrueConflict, "abort", func(_ *script, o operations) {

@@ -84,7 +84,7 @@ func findCommitProblem(result *execution, version uint64) (Rule, string) {
 		clear(result.changes)
 		return RulePrecondition, "its writes fail with " + result.refusal
 	}
-	if overwrites := result.findOverwrites(version - 1); len(overwrites) > 0 {
+	if overwrites := result.findOverwrites(version-1, selectFinalDeletion); len(overwrites) > 0 {
 		first := overwrites[0]
 		return RuleReadSet, fmt.Sprintf("version %d wrote key %q, on which its %v depends", first.version, first.key, first.query)
 	}
@@ -113,9 +113,13 @@ func (c *checker) checkAbort(t *transaction) {
 // findConflicts returns the writes that can have aborted request by the end of report.
 func (c *checker) findConflicts(request, report *Operation) []overwrite {
 	through := c.timeline.getFirstUnsent(report.End).version - 1
+	selectWrites := selectAllWrites
+	if c.header.IgnoresWitnessOverwrites {
+		selectWrites = selectDeletions
+	}
 	for _, snapshot := range c.listPossibleSnapshots(request, report.End) {
 		if result := c.model.executeRequest(request, snapshot); result.refusal == "" {
-			if overwrites := result.findOverwrites(through); len(overwrites) > 0 {
+			if overwrites := result.findOverwrites(through, selectWrites); len(overwrites) > 0 {
 				return overwrites
 			}
 		}
@@ -151,7 +155,7 @@ func (c *checker) checkRefusal(request *Operation) {
 // checkRollback checks that the last attempt of a call of Transact read nothing that was overwritten before the call.
 func (c *checker) checkRollback(call *Operation) {
 	newest := c.timeline.getNewestObservation(call.Start)
-	if overwrites := c.model.executeRequest(call, call.Snapshot).findOverwrites(newest.version); len(overwrites) > 0 {
+	if overwrites := c.model.executeRequest(call, call.Snapshot).findOverwrites(newest.version, selectAllWrites); len(overwrites) > 0 {
 		first := overwrites[0]
 		c.addViolation(RuleCurrentReads, call, "Transact returned %q from snapshot %d, but version %d wrote key %q, on which its %v depends, and line %d had shown version %d before the call",
 			call.Message, call.Snapshot, first.version, first.key, first.query, newest.line, newest.version)

@@ -83,6 +83,6 @@ func (e *execution) readContents(key string, isRecursive bool) map[string]*Conte
 }
 
 // findOverwrites returns the writes up to version through that conflict with the request.
-func (e *execution) findOverwrites(through uint64) []overwrite {
-	return e.model.findOverwrites(e.dependencies, e.snapshot, through)
+func (e *execution) findOverwrites(through uint64, selectWrites witnessRule) []overwrite {
+	return e.model.findOverwrites(e.dependencies, e.snapshot, through, selectWrites)
 }

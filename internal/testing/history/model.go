@@ -2,6 +2,7 @@ package history
 
 import (
 	"iter"
+	"slices"
 	"sort"
 	"strings"
 
@@ -136,10 +137,25 @@ type overwrite struct {
 	version uint64
 }
 
+// witnessRule selects those of the revisions of a child prefix's first key that count. There is at least one.
+type witnessRule func([]revision) []revision
+
+func selectAllWrites(revisions []revision) []revision { return revisions }
+
+// selectDeletions returns the writes that may abort a transaction.
+func selectDeletions(revisions []revision) []revision {
+	return slices.DeleteFunc(slices.Clone(revisions), func(write revision) bool { return write.content != nil })
+}
+
+// selectFinalDeletion returns the write that must abort a transaction.
+func selectFinalDeletion(revisions []revision) []revision {
+	return selectDeletions(revisions[len(revisions)-1:])
+}
+
 // findOverwrites returns the first write in (snapshot, through] of each key on which queries depend.
 // A listing depends on every key up to its limit, present or not, except that it depends on only
-// the first key of each child prefix that it returned.
-func (m *model) findOverwrites(queries []Query, snapshot, through uint64) []overwrite {
+// the first key of each child prefix that it returned, as selectWrites states.
+func (m *model) findOverwrites(queries []Query, snapshot, through uint64, selectWrites witnessRule) []overwrite {
 	var found []overwrite
 	for _, query := range queries {
 		result := m.answerQuery(query, snapshot)
@@ -148,12 +164,14 @@ func (m *model) findOverwrites(queries []Query, snapshot, through uint64) []over
 			if result.lastName != "" && name > result.lastName {
 				break
 			}
-			index := sort.SearchStrings(result.prefixes, name)
-			if index < len(result.prefixes) && result.prefixes[index] == name && result.firstKeys[index] != history.key {
+			writes := history.revisions[history.countThrough(snapshot):history.countThrough(max(snapshot, through))]
+			if index, isChild := slices.BinarySearch(result.prefixes, name); isChild && result.firstKeys[index] != history.key {
 				continue
+			} else if isChild && len(writes) > 0 {
+				writes = selectWrites(writes)
 			}
-			if next := history.countThrough(snapshot); next < len(history.revisions) && history.revisions[next].version <= through {
-				found = append(found, overwrite{query: query, key: history.key, version: history.revisions[next].version})
+			if len(writes) > 0 {
+				found = append(found, overwrite{query: query, key: history.key, version: writes[0].version})
 			}
 		}
 	}

@@ -24,6 +24,8 @@ type Header struct {
 	JournalRetention time.Duration `json:"journal_retention_ns"`
 	// IsRetained means that a retention keeps every version of Prefix from StartVersion on.
 	IsRetained bool `json:"is_retained,omitempty"`
+	// IgnoresWitnessOverwrites means that only a deletion of a child prefix's first key may abort a listing, as from cluster version 7 on.
+	IgnoresWitnessOverwrites bool `json:"ignores_witness_overwrites,omitempty"`
 }
 
 // Kind is the type of an Operation.

@@ -58,6 +58,26 @@ var defects = []defect{
 		"data/retention", "TestChangeOfARetentionStopsTheRunningSweep", `the earlier row has isExpired=true`,
 	},
 	{
+		"leave_witnesses_unguarded",
+		"gateway/witnesses.go", "buildRangeSet(present, record.GuardRanges)", "buildRangeSet(present[:0], record.GuardRanges)",
+		"gateway", "TestListingDependsOnlyOnTheExistenceOfItsWitnesses", `after deletion: isCommitted is true`,
+	},
+	{
+		"guard_deleted_witness",
+		"gateway/witnesses.go", "entries[index].Exists()", "index < len(entries)",
+		"gateway", "TestListingDependsOnlyOnTheExistenceOfItsWitnesses", `after deletion: isCommitted is true`,
+	},
+	{
+		"advance_guard_past_witnesses",
+		"gateway/commitlease.go", "err = g.protectRecord(ctx, attempt)", "record.GuardVersion = attempt.guardVersion",
+		"gateway", "TestListingDependsOnlyOnTheExistenceOfItsWitnesses", `after deletion: isCommitted is true`,
+	},
+	{
+		"guard_witnesses_of_chained_record",
+		"gateway/witnesses.go", " && attempt.group == nil", "",
+		"gateway", "TestFollowerOfAWriteGroupAbortsWithoutItsWitness", `expected an abort`,
+	},
+	{
 		"accept_forged_read_ticket",
 		"gateway/historyscope.go", "!slices.ContainsFunc(g.sealer.getKeys(), isSealedBy)", "slices.ContainsFunc([]sealKey{}, isSealedBy)",
 		"gateway/publicapi", "TestRawReadBelowAPurgeNeedsAnEarlierTicket", `expected 400`,

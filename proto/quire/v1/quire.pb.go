@@ -1642,6 +1642,7 @@ type ReadDependency struct {
 	//	*ReadDependency_Prefix
 	//	*ReadDependency_Range
 	//	*ReadDependency_Listing
+	//	*ReadDependency_Witness
 	Target        isReadDependency_Target `protobuf_oneof:"target"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -1720,6 +1721,15 @@ func (x *ReadDependency) GetListing() string {
 	return ""
 }
 
+func (x *ReadDependency) GetWitness() string {
+	if x != nil {
+		if x, ok := x.Target.(*ReadDependency_Witness); ok {
+			return x.Witness
+		}
+	}
+	return ""
+}
+
 type isReadDependency_Target interface {
 	isReadDependency_Target()
 }
@@ -1742,6 +1752,11 @@ type ReadDependency_Listing struct {
 	Listing string `protobuf:"bytes,4,opt,name=listing,proto3,oneof"`
 }
 
+type ReadDependency_Witness struct {
+	// A ChildPrefix.witness, for which only a deletion is a conflict. A node of release 0.6.0 refuses it.
+	Witness string `protobuf:"bytes,5,opt,name=witness,proto3,oneof"`
+}
+
 func (*ReadDependency_Key) isReadDependency_Target() {}
 
 func (*ReadDependency_Prefix) isReadDependency_Target() {}
@@ -1749,6 +1764,8 @@ func (*ReadDependency_Prefix) isReadDependency_Target() {}
 func (*ReadDependency_Range) isReadDependency_Target() {}
 
 func (*ReadDependency_Listing) isReadDependency_Target() {}
+
+func (*ReadDependency_Witness) isReadDependency_Target() {}
 
 type Write struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -2481,7 +2498,7 @@ type CommitResponse struct {
 	Contention *Contention `protobuf:"bytes,7,opt,name=contention,proto3" json:"contention,omitempty"`
 	// The answering node is marked as slow, so the caller should call GetEndpoints again.
 	IsNodeSlow bool `protobuf:"varint,8,opt,name=is_node_slow,json=isNodeSlow,proto3" json:"is_node_slow,omitempty"`
-	// conflict_key was written after guard_version. There is no outcome, and the id is undecided: send the
+	// conflict_key, a written key or a witness, was written after guard_version. There is no outcome, and the id is undecided: send the
 	// request again with the three fields below.
 	HasNewerWrite bool   `protobuf:"varint,15,opt,name=has_newer_write,json=hasNewerWrite,proto3" json:"has_newer_write,omitempty"`
 	TurnTicket    uint64 `protobuf:"fixed64,16,opt,name=turn_ticket,json=turnTicket,proto3" json:"turn_ticket,omitempty"`
@@ -6540,12 +6557,13 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"WriteGroup\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x14\n" +
 	"\x05index\x18\x02 \x01(\rR\x05index\x12\x12\n" +
-	"\x04size\x18\x03 \x01(\rR\x04size\"\x90\x01\n" +
+	"\x04size\x18\x03 \x01(\rR\x04size\"\xac\x01\n" +
 	"\x0eReadDependency\x12\x12\n" +
 	"\x03key\x18\x01 \x01(\tH\x00R\x03key\x12\x18\n" +
 	"\x06prefix\x18\x02 \x01(\tH\x00R\x06prefix\x12*\n" +
 	"\x05range\x18\x03 \x01(\v2\x12.quire.v1.KeyRangeH\x00R\x05range\x12\x1a\n" +
-	"\alisting\x18\x04 \x01(\tH\x00R\alistingB\b\n" +
+	"\alisting\x18\x04 \x01(\tH\x00R\alisting\x12\x1a\n" +
+	"\awitness\x18\x05 \x01(\tH\x00R\awitnessB\b\n" +
 	"\x06target\"\xb7\x01\n" +
 	"\x05Write\x12!\n" +
 	"\x03put\x18\x01 \x01(\v2\r.quire.v1.PutH\x00R\x03put\x12*\n" +
@@ -7176,6 +7194,7 @@ func file_proto_quire_v1_quire_proto_init() {
 		(*ReadDependency_Prefix)(nil),
 		(*ReadDependency_Range)(nil),
 		(*ReadDependency_Listing)(nil),
+		(*ReadDependency_Witness)(nil),
 	}
 	file_proto_quire_v1_quire_proto_msgTypes[21].OneofWrappers = []any{
 		(*Write_Put)(nil),

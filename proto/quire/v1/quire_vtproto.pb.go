@@ -660,6 +660,15 @@ func (m *ReadDependency_Listing) CloneVT() isReadDependency_Target {
 	return r
 }
 
+func (m *ReadDependency_Witness) CloneVT() isReadDependency_Target {
+	if m == nil {
+		return (*ReadDependency_Witness)(nil)
+	}
+	r := new(ReadDependency_Witness)
+	r.Witness = m.Witness
+	return r
+}
+
 func (m *Write) CloneVT() *Write {
 	if m == nil {
 		return (*Write)(nil)
@@ -3724,6 +3733,20 @@ func (m *ReadDependency_Listing) MarshalToSizedBufferVT(dAtA []byte) (int, error
 	i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Listing)))
 	i--
 	dAtA[i] = 0x22
+	return len(dAtA) - i, nil
+}
+func (m *ReadDependency_Witness) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *ReadDependency_Witness) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	i -= len(m.Witness)
+	copy(dAtA[i:], m.Witness)
+	i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Witness)))
+	i--
+	dAtA[i] = 0x2a
 	return len(dAtA) - i, nil
 }
 func (m *Write) MarshalVT() (dAtA []byte, err error) {
@@ -8509,6 +8532,16 @@ func (m *ReadDependency_Listing) SizeVT() (n int) {
 	var l int
 	_ = l
 	l = len(m.Listing)
+	n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	return n
+}
+func (m *ReadDependency_Witness) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	l = len(m.Witness)
 	n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	return n
 }
@@ -13963,6 +13996,38 @@ func (m *ReadDependency) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Target = &ReadDependency_Listing{Listing: string(dAtA[iNdEx:postIndex])}
+			iNdEx = postIndex
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Witness", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Target = &ReadDependency_Witness{Witness: string(dAtA[iNdEx:postIndex])}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -27778,6 +27843,42 @@ func (m *ReadDependency) UnmarshalVTUnsafe(dAtA []byte) error {
 				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
 			}
 			m.Target = &ReadDependency_Listing{Listing: stringValue}
+			iNdEx = postIndex
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Witness", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			var stringValue string
+			if intStringLen > 0 {
+				stringValue = unsafe.String(&dAtA[iNdEx], intStringLen)
+			}
+			m.Target = &ReadDependency_Witness{Witness: stringValue}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

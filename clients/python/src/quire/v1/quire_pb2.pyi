@@ -294,16 +294,18 @@ class WriteGroup(_message.Message):
     def __init__(self, id: _Optional[int] = ..., index: _Optional[int] = ..., size: _Optional[int] = ...) -> None: ...
 
 class ReadDependency(_message.Message):
-    __slots__ = ("key", "prefix", "range", "listing")
+    __slots__ = ("key", "prefix", "range", "listing", "witness")
     KEY_FIELD_NUMBER: _ClassVar[int]
     PREFIX_FIELD_NUMBER: _ClassVar[int]
     RANGE_FIELD_NUMBER: _ClassVar[int]
     LISTING_FIELD_NUMBER: _ClassVar[int]
+    WITNESS_FIELD_NUMBER: _ClassVar[int]
     key: str
     prefix: str
     range: KeyRange
     listing: str
-    def __init__(self, key: _Optional[str] = ..., prefix: _Optional[str] = ..., range: _Optional[_Union[KeyRange, _Mapping]] = ..., listing: _Optional[str] = ...) -> None: ...
+    witness: str
+    def __init__(self, key: _Optional[str] = ..., prefix: _Optional[str] = ..., range: _Optional[_Union[KeyRange, _Mapping]] = ..., listing: _Optional[str] = ..., witness: _Optional[str] = ...) -> None: ...
 
 class Write(_message.Message):
     __slots__ = ("put", "delete", "move", "copy")
