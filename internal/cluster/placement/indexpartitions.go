@@ -181,7 +181,7 @@ func (s *partitionState) getMiddlePoint() []*topologypb.IndexSplitPoint {
 }
 
 func (p *indexPlanner) shouldSplit(partition *partitionState) bool {
-	if partition.objectCount <= p.splitCount || !partition.builder.IsUp || len(partition.Predecessors) > 0 || !partition.hasSplitKey() {
+	if partition.objectCount <= p.splitCount || !partition.builder.IsUp || len(partition.Predecessors) > 0 || !partition.hasSplitKey() || p.awaitsMeasurement(partition) {
 		return false
 	}
 	if partition.objectCount > p.maxCount {
@@ -383,7 +383,7 @@ func (p *indexPlanner) balancePartitions() {
 		bestGain := 0.0
 		for _, partition := range p.partitions {
 			// The standby has a copy already.
-			if gain := p.getGain(partition, target) * float64(1+convertBool(partition.Standby == target.Id)); gain > bestGain && partition.isCurrent && p.canRebalance(partition) {
+			if gain := p.getGain(partition, target) * float64(1+convertBool(partition.Standby == target.Id)); gain > bestGain && partition.isCurrent && p.canRebalance(partition) && !p.awaitsMeasurement(partition) {
 				best, bestGain = partition, gain
 			}
 		}

@@ -97,6 +97,11 @@ func (s *partitionState) projectObjectCount() float64 {
 	return float64(s.objectCount + growthHorizonSeconds*s.report.GetEvenGrowthPerSecond())
 }
 
+// awaitsMeasurement reports whether the builder of a growing partition is about to report the rate. A split or a move would restart that measurement.
+func (p *indexPlanner) awaitsMeasurement(partition *partitionState) bool {
+	return partition.report.GetAddedObjectCount() > 0 && partition.report.EvenGrowthPerSecond == nil && topology.GetClusterVersion(p.next) >= release.ClusterVersion7
+}
+
 // projectMeanCount omits the builders that have not measured the growth of a partition yet. Otherwise the first
 // part of a split to report its growth would seem far above the mean, and would split again. It is infinite without a majority of the builders.
 func (p *indexPlanner) projectMeanCount() float64 {
@@ -124,6 +129,10 @@ func (p *indexPlanner) spreadGrowingPartitions() {
 		addedCount := partition.projectObjectCount() - float64(partition.objectCount)
 		return partition.canSpread() && addedCount > maxCount/nestedIndexSplitRatio && partition.projectObjectCount() > maxIndexLoadRatio*meanCount
 	})
+	isSource := make([]bool, len(p.loads))
+	for _, partition := range growing {
+		isSource[partition.builder.index] = true
+	}
 	for _, partition := range growing {
 		targets := p.listSpreadTargets()
 		partCount := min(int(math.Ceil(partition.projectObjectCount()/partObjectCount)), len(targets))
@@ -140,7 +149,8 @@ func (p *indexPlanner) spreadGrowingPartitions() {
 		for _, part := range parts {
 			p.addLoad(part, -1)
 		}
-		targets = p.listSpreadTargets()
+		// The builders of growing partitions are saturated, and still run them as predecessors.
+		targets = slices.SortedStableFunc(slices.Values(p.listSpreadTargets()), func(a, b *member) int { return convertBool(isSource[a.index]) - convertBool(isSource[b.index]) })
 		// The largest part goes to the node with the fewest objects.
 		for index, part := range slices.SortedStableFunc(slices.Values(parts), func(a, b *partitionState) int { return cmp.Compare(b.objectCount, a.objectCount) }) {
 			p.addLoad(part, 1)

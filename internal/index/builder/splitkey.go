@@ -33,7 +33,7 @@ type keyDistribution struct {
 	// middle is nil if the partition has fewer than two keys.
 	middle *topologypb.IndexSplitPoint
 	points []*topologypb.IndexSplitPoint
-	// evenGrowthPerSecond is as in IndexPartitionReport. It is nil after the first sample.
+	// evenGrowthPerSecond is as in IndexPartitionReport. It is nil until the next sample unless canMeasureGrowth.
 	evenGrowthPerSecond *uint64
 }
 
@@ -49,6 +49,12 @@ func (s *keySample) isOutdated(changeCount, keyCount uint64, mayBeGrowing bool) 
 	age, threshold := time.Since(s.sampleTime), keyCount/splitKeyChangeDivisor
 	return s.sampleTime.IsZero() || age >= splitKeyInterval && changeCount-s.changeCount > threshold ||
 		age >= growthWindow && (mayBeGrowing || max(keyCount, s.keyCount)-min(keyCount, s.keyCount) > threshold)
+}
+
+// canMeasureGrowth is false if the keys have grown since an old or empty sample, which would understate the rate.
+func (s *keySample) canMeasureGrowth(next keySample) bool {
+	isRecent := s.medianKey != "" && next.sampleTime.Sub(s.sampleTime) <= 2*growthWindow
+	return isRecent || !s.sampleTime.IsZero() && next.keyCount <= s.keyCount+s.keyCount/splitKeyChangeDivisor
 }
 
 // measureEvenGrowth returns twice the lower of the rates at which set has gained keys on the two sides of the sample's median. So it is 0
@@ -101,7 +107,7 @@ func (l *lineage) sampleKeys(ctx context.Context) {
 		}
 		sample := keySample{sampleTime: now, commitTime: now.Add(-l.host.timeline.getLag(checkpoint.Through, now)), changeCount: changeCount, keyCount: set.GetCount()}
 		found := keyDistribution{middle: findMiddlePoint(set), points: findSplitPoints(set)}
-		if !previous.sampleTime.IsZero() {
+		if previous.canMeasureGrowth(sample) {
 			found.evenGrowthPerSecond = new(previous.measureEvenGrowth(set, sample.commitTime))
 		}
 		if sample.keyCount > 0 {
