@@ -25,9 +25,11 @@ const (
 	minSearchedPartDivisor = 16
 	// From minStoreBuiltPartCount parts on, tokenizing the bodies again is faster than copying all files of one node to each part.
 	minStoreBuiltPartCount = 4
+	// That needs a mean size of at most maxStoreBuiltObjectBytes.
+	maxStoreBuiltObjectBytes = 16 << 10
 
 	// A usage of 1 means that searches take maxSearchLoad of the processors that they may use, or that the pages take maxMemoryFraction of their limit.
-	maxSearchLoad     = 0.6
+	maxSearchLoad     = 0.5
 	maxMemoryFraction = 0.75
 	// A node receives partitions up to targetUsage. One with less than minFreeUsage below that causes no split.
 	targetUsage  = 2.0 / 3
@@ -155,9 +157,21 @@ func (p *indexPlanner) spreadGrowingPartitions() {
 		for index, part := range slices.SortedStableFunc(slices.Values(parts), func(a, b *partitionState) int { return cmp.Compare(b.objectCount, a.objectCount) }) {
 			p.addLoad(part, 1)
 			p.setBuilder(part, targets[index])
-			if len(parts) >= minStoreBuiltPartCount && topology.GetClusterVersion(p.next) >= release.ClusterVersion7 {
-				part.IsBuiltFromStore, part.Standby = true, 0
-			}
+		}
+		if len(parts) >= minStoreBuiltPartCount {
+			p.buildFromStore(partition.report, parts...)
+		}
+	}
+}
+
+// buildFromStore spares the predecessor of successors a persist and the copies of its files, unless its report has large objects.
+func (p *indexPlanner) buildFromStore(report *topologypb.IndexPartitionReport, successors ...*partitionState) {
+	if report.ObjectBytes > report.ObjectCount*maxStoreBuiltObjectBytes || topology.GetClusterVersion(p.next) < release.ClusterVersion7 {
+		return
+	}
+	for _, successor := range successors {
+		if successor.Builder != successor.Predecessors[0].Builder {
+			successor.IsBuiltFromStore, successor.Standby = true, 0
 		}
 	}
 }
@@ -187,29 +201,35 @@ func (p *indexPlanner) relieveBuilders(resource indexResource) {
 		fits := func(part *partitionState) bool {
 			return len(targets) > 0 && part.getUsage(resource, targets[0]) <= getFreeUsage(targets[0]) && p.acceptsUsage(targets[0], part)
 		}
+		report, parts := partition.report, []*partitionState{partition}
 		if fits(partition) {
 			p.handOverPartition(partition, targets[0])
 			isReceiving[targets[0].index] = true
-			continue
-		}
-		// The usage of a saturated builder is below the demand, so the parts leave a margin.
-		partCount := min(int(math.Ceil(partition.getUsage(resource, targets[0])/targetUsage)), len(targets)+1)
-		if resource == resourceSearch {
-			partCount = min(partCount+1, len(targets)+1, int(partition.objectCount/max(1, p.maxCount/minSearchedPartDivisor)))
-		}
-		points := partition.selectSplitPoints(partCount)
-		if len(points) == 0 {
-			continue
-		}
-		parts := p.splitPartition(partition, points)
-		p.replacePartition(partition, parts)
-		for _, part := range parts {
-			if p.loads[part.builder.index].usages[resource] > targetUsage && fits(part) {
-				p.setBuilder(part, targets[0])
-				isReceiving[targets[0].index], targets = true, targets[1:]
+		} else if points := partition.selectSplitPoints(p.countReliefParts(partition, resource, targets)); len(points) > 0 {
+			parts = p.splitPartition(partition, points)
+			p.replacePartition(partition, parts)
+			for _, part := range parts {
+				// A builder that searches saturate has no time to load a part of its own.
+				if (resource == resourceSearch || p.loads[part.builder.index].usages[resource] > targetUsage) && fits(part) {
+					p.setBuilder(part, targets[0])
+					isReceiving[targets[0].index], targets = true, targets[1:]
+				}
 			}
+		} else {
+			continue
+		}
+		if resource == resourceSearch {
+			p.buildFromStore(report, parts...)
 		}
 	}
+}
+
+func (p *indexPlanner) countReliefParts(partition *partitionState, resource indexResource, targets []*member) int {
+	partCount := max(2, int(math.Ceil(partition.getUsage(resource, targets[0])/targetUsage)))
+	if resource == resourceSearch {
+		partCount = min(partCount, int(partition.objectCount/max(1, p.maxCount/minSearchedPartDivisor)))
+	}
+	return min(partCount, len(targets)+1)
 }
 
 // selectSplitPoints returns ascending points that divide s into at most partCount parts of about equal size. It prefers those between top-level folders.

@@ -53,7 +53,7 @@ func TestGrowingPartitionIsSpreadInOneStep(t *testing.T) {
 			t.Errorf("%s: %d parts are on %d nodes, expected %d of each", name, len(parts), builderCount, test.expectedCount)
 		}
 		for _, part := range parts {
-			if !part.IsBuiltFromStore || part.InheritedObjectCount > 3*test.objectCount/2/uint64(len(parts)) || part.Standby == 0 || part.Standby == part.Builder {
+			if part.IsBuiltFromStore == (part.Builder == part.Predecessors[0].Builder) || part.InheritedObjectCount > 3*test.objectCount/2/uint64(len(parts)) || part.Standby == 0 || part.Standby == part.Builder {
 				t.Errorf("%s: a part is %v", name, part)
 			}
 		}
@@ -82,7 +82,7 @@ func TestSearchLoadIsSpreadOverIdleNodes(t *testing.T) {
 		expectedCount         int
 	}{
 		"saturated":            {240_000, 0.8, 0.02, 3},
-		"busy":                 {240_000, 0.5, 0.02, 0},
+		"busy":                 {240_000, 0.45, 0.02, 0},
 		"all nodes are busy":   {240_000, 0.8, 0.35, 0},
 		"few keys, many calls": {100_000, 0.8, 0.02, 0},
 	} {
@@ -93,6 +93,19 @@ func TestSearchLoadIsSpreadOverIdleNodes(t *testing.T) {
 		report.SearchLoad = test.searchLoad
 		if parts, builderCount := planParts(input); len(parts) != test.expectedCount || builderCount != test.expectedCount {
 			t.Errorf("%s: %d parts are on %d nodes, expected %d of each", name, len(parts), builderCount, test.expectedCount)
+		}
+	}
+}
+
+func TestSaturatedBuilderCopiesItsFilesOnlyForLargeObjects(t *testing.T) {
+	for _, meanBytes := range []uint64{2 << 10, 1 << 20} {
+		input, report := newSpreadInput(t, 240_000, 240_000)
+		report.SearchLoad, report.ObjectBytes = 0.8, meanBytes*report.ObjectCount
+		parts, _ := planParts(input)
+		if len(parts) == 0 || slices.ContainsFunc(parts, func(part *topologypb.IndexPartition) bool {
+			return part.Builder == part.Predecessors[0].Builder || part.IsBuiltFromStore != (meanBytes <= maxStoreBuiltObjectBytes)
+		}) {
+			t.Errorf("objects of %d bytes have the parts %v", meanBytes, parts)
 		}
 	}
 }

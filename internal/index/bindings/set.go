@@ -169,6 +169,9 @@ func (s *Set) GetInterval() (from, through uint64) { return s.from, s.through }
 // GetCount returns the number of keys at the last version.
 func (s *Set) GetCount() uint64 { return s.root.totals.Count }
 
+// GetObjectBytes returns the summed size of the objects at the last version.
+func (s *Set) GetObjectBytes() uint64 { return s.root.totals.Bytes }
+
 // GetMemoryBytes returns an estimate of the memory that s keeps reachable, evicted pages included.
 func (s *Set) GetMemoryBytes() int64 {
 	return s.treeBytes + min(s.intervalBytes, int64(s.log.GetCount())+s.treeBytes)

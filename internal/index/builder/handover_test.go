@@ -120,3 +120,32 @@ func TestDrainKeepsThePredecessorUntilTheSuccessorIndexesDocuments(t *testing.T)
 		}
 	})
 }
+
+func TestFastLoadOfOneTenantIsSpreadWhileItsSearchesAnswer(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		options := testcluster.Options{NodeCount: 5, LogLevel: slog.LevelWarn, Init: quire.InitOptions{MaxIndexPartitionObjects: 12_000}}
+		f := &fixture{Cluster: testcluster.Start(t, options), t: t, random: rand.New(rand.NewPCG(1, 1))}
+		f.client = f.Connect()
+		for number := range 50 {
+			version := f.commit(func(tx *quire.Tx) {
+				for folder := range 32 {
+					tx.Put(fmt.Sprintf("acme/%02d/%d", folder, number), f.generateBody(), quire.WithContentType("text/plain"))
+				}
+			})
+			_, _, err := f.searchAll(quire.MatchText("alpha"), quire.InScope("acme/"), quire.WithMinVersion(version), quire.WithMaxWait(time.Second))
+			f.requireNoError(err)
+			time.Sleep(200 * time.Millisecond)
+		}
+		f.checkIndexes()
+		storeBuiltCount := 0
+		for _, status := range f.getStatus() {
+			if status.LastRecovery == "comparison" && status.ObjectCount > 0 {
+				storeBuiltCount++
+			}
+		}
+		if storeBuiltCount < 3 {
+			t.Errorf("the partitions are %+v, expected at least 3 that were built from the store", f.getStatus())
+		}
+	})
+}

@@ -184,7 +184,7 @@ func (h *Host) FillReport(report *topologypb.NodeReport) {
 func (p *partition) fillLoad(report *topologypb.IndexPartitionReport, summary *partitionSummary) {
 	keys, config := summary.distribution, &p.host.config
 	report.ObjectCount, report.StateBytes, report.EvenGrowthPerSecond = summary.objectCount, summary.stateBytes, keys.evenGrowthPerSecond
-	report.SplitKey, report.SplitFraction = keys.middle.GetKey(), keys.middle.GetLowerFraction()
+	report.SplitKey, report.SplitFraction, report.ObjectBytes = keys.middle.GetKey(), keys.middle.GetLowerFraction(), summary.objectBytes
 	addedCount, duration := p.growth.measureGrowth(summary.objectCount, growthWindow)
 	if report.AddedObjectCount = addedCount; duration < growthWindow {
 		report.AddedObjectCount = summary.objectCount // The growth is not known yet.
@@ -199,9 +199,9 @@ func (p *partition) fillLoad(report *topologypb.IndexPartitionReport, summary *p
 
 // partitionSummary is what heartbeats and metrics read, without a lock.
 type partitionSummary struct {
-	objectCount  uint64
-	stateBytes   int64
-	distribution keyDistribution
+	objectCount, objectBytes uint64
+	stateBytes               int64
+	distribution             keyDistribution
 	// textThrough is 0 without a text generation, and never above the path generation's version.
 	textThrough uint64
 	// settledThrough is at least textThrough. The text at it lacks only deferred documents.
@@ -212,7 +212,7 @@ func (l *lineage) publishSummaryLocked() {
 	if set := l.tracker.GetNewestCheckpoint().Bindings; set != nil && l.isServing {
 		textThrough := l.published[generation.KindText].through
 		l.partition.summary.Store(&partitionSummary{
-			objectCount: set.GetCount(), stateBytes: l.tracker.GetMemoryBytes() + set.GetTreeBytes(), distribution: l.distribution,
+			objectCount: set.GetCount(), objectBytes: set.GetObjectBytes(), stateBytes: l.tracker.GetMemoryBytes() + set.GetTreeBytes(), distribution: l.distribution,
 			textThrough: textThrough, settledThrough: max(textThrough, l.settledThrough),
 		})
 	}

@@ -3829,7 +3829,9 @@ type IndexPartitionReport struct {
 	// The recent processor time of the partition's searches, as a fraction of what the node allows for all scans.
 	SearchLoad float32 `protobuf:"fixed32,11,opt,name=search_load,json=searchLoad,proto3" json:"search_load,omitempty"`
 	// Ascending points for a split into many parts. Empty unless one of the two fields above is high.
-	SplitPoints   []*IndexSplitPoint `protobuf:"bytes,12,rep,name=split_points,json=splitPoints,proto3" json:"split_points,omitempty"`
+	SplitPoints []*IndexSplitPoint `protobuf:"bytes,12,rep,name=split_points,json=splitPoints,proto3" json:"split_points,omitempty"`
+	// The summed size of the objects.
+	ObjectBytes   uint64 `protobuf:"varint,13,opt,name=object_bytes,json=objectBytes,proto3" json:"object_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -3946,6 +3948,13 @@ func (x *IndexPartitionReport) GetSplitPoints() []*IndexSplitPoint {
 		return x.SplitPoints
 	}
 	return nil
+}
+
+func (x *IndexPartitionReport) GetObjectBytes() uint64 {
+	if x != nil {
+		return x.ObjectBytes
+	}
+	return 0
 }
 
 type IndexSplitPoint struct {
@@ -4667,7 +4676,7 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	"\tRoundTrip\x12\x19\n" +
 	"\bvoter_id\x18\x01 \x01(\x04R\avoterId\x12\x1d\n" +
 	"\n" +
-	"minimum_ms\x18\x02 \x01(\x02R\tminimumMs\"\xa3\x04\n" +
+	"minimum_ms\x18\x02 \x01(\x02R\tminimumMs\"\xc6\x04\n" +
 	"\x14IndexPartitionReport\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12!\n" +
 	"\fobject_count\x18\x02 \x01(\x04R\vobjectCount\x12\x1b\n" +
@@ -4685,7 +4694,8 @@ const file_internal_cluster_topology_topologypb_topology_proto_rawDesc = "" +
 	" \x01(\x04H\x00R\x13evenGrowthPerSecond\x88\x01\x01\x12\x1f\n" +
 	"\vsearch_load\x18\v \x01(\x02R\n" +
 	"searchLoad\x12K\n" +
-	"\fsplit_points\x18\f \x03(\v2(.quire.internal.topology.IndexSplitPointR\vsplitPointsB\x19\n" +
+	"\fsplit_points\x18\f \x03(\v2(.quire.internal.topology.IndexSplitPointR\vsplitPoints\x12!\n" +
+	"\fobject_bytes\x18\r \x01(\x04R\vobjectBytesB\x19\n" +
 	"\x17_even_growth_per_second\"J\n" +
 	"\x0fIndexSplitPoint\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12%\n" +
@@ -4854,7 +4864,7 @@ func file_internal_cluster_topology_topologypb_topology_proto_init() {
 		(*TokenChange_OwnerImport)(nil),
 		(*TokenChange_AdoptedFingerprint)(nil),
 	}
-	file_internal_cluster_topology_topologypb_topology_proto_msgTypes[29].OneofWrappers = []any{}
+	file_internal_cluster_topology_topologypb_topology_proto_msgTypes[32].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
