@@ -1,5 +1,7 @@
 # Replaced index pages and the memory limit
 
+[Paging](index-paging.md) has since replaced this design.
+
 **Problem.** The limit of half of the memory counted only current keys; see [the earlier attempts](bugs/bug-C7-index-memory.md#replaced-pages). Four clients that stored 400,000 random keys of
 960 bytes, with short texts, took a node with `--memory-mib 512` to 1,564 MiB. 1,200 MB of its heap were pages of the bindings, about five copies of the tree:
 superseded generations, the checkpoints that wait for text, a persist and the base of the current round can each keep one. Compaction near the limit had made 456 MB of them.

@@ -88,8 +88,8 @@ type record struct {
 func (n *node) getSlots() []uint8 { return n.slots[:n.totals.Count] }
 
 func (n *node) getEntry(slot int) Entry {
-	loaded := n.loadPage()
-	return loaded.getEntry(n.slots[slot])
+	buffer := n.buffer.Load()
+	return Entry{data: buffer[n.getDataOffset():][:n.dataBytes], record: paging.ViewAsElements[record](buffer[filterBytes:])[n.slots[slot]]}
 }
 
 func (s *leafStorage) getMemoryBytes() int64 {

@@ -143,3 +143,23 @@ func prefetchEntries(entries []Entry) (sum byte) {
 	}
 	return sum
 }
+
+// prefetchPositions loads what table.getEntry reads, one level of indirection at a time.
+//
+//go:noinline
+func prefetchPositions(leaves []*node, positions []uint32) (sum uint32) {
+	for _, position := range positions {
+		leaf := leaves[position/maxSlotCount]
+		sum += uint32(leaf.slots[position%maxSlotCount]) + uint32(leaf.recordCount)
+	}
+	for _, position := range positions {
+		sum += uint32(len(leaves[position/maxSlotCount].buffer.Peek()))
+	}
+	for _, position := range positions {
+		leaf := leaves[position/maxSlotCount]
+		if buffer := leaf.buffer.Peek(); buffer != nil {
+			sum += uint32(buffer[filterBytes+int(leaf.slots[position%maxSlotCount])*recordBytes])
+		}
+	}
+	return sum
+}

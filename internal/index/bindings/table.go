@@ -173,6 +173,7 @@ func (t *table) visitEntries(positions bitset, visit func(position uint32, entry
 	var entries [batchCount]Entry
 	batch := make([]uint32, 0, batchCount)
 	visitBatch := func() bool {
+		prefetchPositions(t.leaves, batch)
 		for index, position := range batch {
 			entries[index] = t.getEntry(position)
 		}
