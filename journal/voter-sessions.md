@@ -84,7 +84,8 @@ The record costs one `pwrite` for each sync: 1.1 to 1.2 µs and no allocation (`
 ## What still waits
 
 - A reboot, a move, or a container with a new `/dev/shm`: there is no record. A directory of another user, or with access for others, is not used.
-- Both survivors restart at once, or within a second or two: neither has an entry. Entries in the record would be safe against disk images, but would lose step 4.
+- Both survivors restart at once: neither has an entry. The same holds for about a second after a new session or configuration.
+  Entries in the record would be safe against disk images, but would lose step 4.
 - A pause beside a voter whose host is silent, and a restart of over 5 s beside one if a proxy or firewall hides the refusals. The survivor cannot tell those from its own isolation.
 - KH3, a dormant voter that returns after another has died. No evidence about the two that run can help: the danger is a later image from the dormancy beside the dead voter, which then skip the third by right.
 - KH1, KH4 and KH5 begin with a restart of all voters, so nobody can confirm a session.

@@ -253,7 +253,7 @@ func Open(config Config) (*Node, error) {
 	n.group.Start(n.runTicker)
 	n.group.StartPeriodic(compactionInterval, n.compactLog)
 	n.group.StartPeriodic(compactionInterval, n.replenishReserve)
-	n.group.StartPeriodic(peerSampleInterval, n.samplePeers)
+	n.group.Start(n.runPeerSampler)
 	return n, nil
 }
 

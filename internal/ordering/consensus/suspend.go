@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"github.com/palisade-docs/quire/internal/base/clock"
+	"github.com/palisade-docs/quire/internal/base/lifetime"
 	"github.com/palisade-docs/quire/internal/ordering/consensus/consensuspb"
 )
 
@@ -43,6 +44,20 @@ func (n *Node) compareClocks(p *peer, incarnation, uptimeMs uint64) {
 		// The node may have written to its log since the revert.
 		n.session.id = newSessionID()
 		n.restartRecovery()
+	}
+}
+
+// runPeerSampler begins with short intervals, so that the node can soon confirm the sessions of voters that start with it.
+func (n *Node) runPeerSampler(ctx context.Context) {
+	for delay, isRunning := tickInterval, true; isRunning; delay = min(2*delay, peerSampleInterval) {
+		n.samplePeers(ctx)
+		hasAllSessions := true
+		n.runLocked(func() { hasAllSessions = len(n.peerSessions.byNodeID) >= len(n.configuration.Voters)-1 })
+		if delay < peerSampleInterval && !hasAllSessions {
+			isRunning = lifetime.Sleep(ctx, delay)
+		} else {
+			isRunning = lifetime.SleepUntilTick(ctx, peerSampleInterval)
+		}
 	}
 }
 

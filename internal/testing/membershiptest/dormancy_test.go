@@ -319,14 +319,12 @@ func TestVoterRestartsOnItsHostSoonAfterTheDeathOfAnother(t *testing.T) {
 			runCluster(t, testcluster.Options{NodeCount: 3}, func(_ *testing.T, f *fixture) {
 				indexes, client := f.listLeaderFirst(), f.Connect()
 				f.requireCommit(client)
-				time.Sleep(2 * time.Second)
 				f.Kill(indexes[0])
 				for _, index := range indexes[1:] {
 					stopNode(f, index)
 					time.Sleep(10 * time.Second)
 					f.Restart(index)
 					f.requireCommit(client)
-					time.Sleep(2 * time.Second)
 				}
 				f.requireObjects()
 			})
