@@ -2,6 +2,7 @@ package gateway_test
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -46,6 +47,34 @@ func TestDestinationIsCheckedAtAReplicaThatIsBehind(t *testing.T) {
 				f.cluster.Heal()
 				f.requireBodies(test.expectedBodies)
 			})
+		})
+	}
+}
+
+func TestEachOfManyDestinationsIsCheckedAtAReplicaThatIsBehind(t *testing.T) {
+	// The write keys are the destinations, and then the sources. A key mask has 64 bits.
+	for _, test := range []struct{ moveCount, occupiedIndex int }{{3, 0}, {3, 1}, {3, 2}, {70, 69}} {
+		runWithSeparateRoles(t, func(f *separatedFixture) {
+			f.client = f.cluster.Connect(3)
+			getKey := func(folder string, index int) string { return fmt.Sprintf("%s%02d", folder, index) }
+			bodies := map[string]string{}
+			for index := range test.moveCount {
+				bodies[getKey("source/", index)] = "moved"
+			}
+			f.putObjects(bodies)
+			occupiedKey := getKey("b/", test.occupiedIndex)
+			f.commitWithoutReplicas(func(tx *quire.Tx) { tx.Put(occupiedKey, []byte("kept")) })
+			defer time.AfterFunc(400*time.Millisecond, f.cluster.Heal).Stop()
+			_, err := f.transactInFolder("source/", 0, func(tx *quire.Tx) {
+				for index := range test.moveCount {
+					tx.Move(getKey("source/", index), getKey("b/", index))
+				}
+			})
+			if !errors.Is(err, quire.ErrAlreadyExists) {
+				f.Fatalf("the moves of %+v returned %v, expected already_exists", test, err)
+			}
+			bodies["a/old"], bodies[occupiedKey] = "1", "kept"
+			f.requireBodies(bodies)
 		})
 	}
 }

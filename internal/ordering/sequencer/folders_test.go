@@ -8,7 +8,9 @@ import (
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/cluster/environment/environmenttest"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/ordering/certifier"
 	"github.com/palisade-docs/quire/internal/ordering/lease"
 	"github.com/palisade-docs/quire/internal/ordering/sequencer"
@@ -149,6 +151,45 @@ func TestResendWithAnUnconfirmedAbsenceHasAnUnknownOutcome(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		if decision := f.gateway.AwaitHeld(f.Context(), item, time.Time{}, held); !errcode.Has(decision.Err, errcode.OutcomeUnknown) || f.machine.GetVersion() != 2 {
 			f.Errorf("the resend got %+v and the version is %d, expected outcome_unknown for a commit", decision, f.machine.GetVersion())
+		}
+	})
+}
+
+func TestAbsenceChecksApplyToTheirOwnRecordsBehindAChain(t *testing.T) {
+	runWithHolder(t, func(f folderFixture) {
+		f.gateway.Certify(f.Context(), []sequencer.Item{newWrite("b/first", 0), newWrite("b/second", 0)}, time.Time{})
+		chain, follower := newWrite("c/chain", 0), newWrite("c/follower", 0).Run.Records[0]
+		certifier.EncodedRecord(follower).MarkChained()
+		chain.Run.Records = append(chain.Run.Records, follower)
+		items := []sequencer.Item{chain}
+		for index, key := range []string{"b/first", "b/absent", "b/second"} {
+			record := certifier.Record{Snapshot: 3, WriteKeys: []string{key}}
+			record.ID.Hash[0] = byte(index)
+			item := newItem(&record)
+			item.AbsentKeyMask, item.AbsenceVersion = 1, 1
+			items = append(items, item)
+		}
+		expected := []certifier.Status{certifier.StatusCommitted, certifier.StatusUnconfirmedAbsence, certifier.StatusCommitted, certifier.StatusUnconfirmedAbsence}
+		for index, decision := range f.gateway.Certify(f.Context(), items, time.Time{}) {
+			if decision.Err != nil || decision.Outcomes[0].Status != expected[index] {
+				f.Errorf("item %d got %+v, expected status %v", index, decision, expected[index])
+			}
+		}
+	})
+}
+
+func TestHeldRecordObeysARangeLeaseThatBeganMeanwhile(t *testing.T) {
+	runWithHolder(t, func(f folderFixture) {
+		item := newWrite("a/inbound", 0)
+		held := f.gateway.Certify(f.Context(), []sequencer.Item{item}, time.Time{})[0]
+		protected := topology.EncodeRangeSet(keyspace.RangeSet{keyspace.NewPrefixRange("a/")})
+		if _, err := f.gateway.RequestLease(f.Context(), &sequencerpb.LeaseRequest{Id: 2, Kind: uint32(lease.KindShort), TermMs: 1000, Protected: protected}, time.Second); err != nil {
+			f.Fatal(err)
+		}
+		decision := f.gateway.AwaitHeld(f.Context(), item, time.Time{}, held)
+		// The gateway may refuse a blocked record, so no copy of it may be appended later.
+		if time.Sleep(5 * time.Second); decision.Err != nil || decision.Outcomes[0].Status != certifier.StatusBlocked || f.machine.GetVersion() != 1 {
+			f.Errorf("the write got %+v and the version is %d, expected a blocked record and no commit", decision, f.machine.GetVersion())
 		}
 	})
 }

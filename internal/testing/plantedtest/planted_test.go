@@ -364,6 +364,36 @@ var defects = []defect{
 		"ordering/sequencer", "TestHeldRecordIsNotAppendedAfterItsDeadline", `expected no commit`,
 	},
 	{
+		"check_only_the_last_destination",
+		"gateway/submit.go", "keyMask |= 1 << index", "keyMask = 1 << index",
+		"gateway", "TestEachOfManyDestinationsIsCheckedAtAReplicaThatIsBehind", `expected already_exists`,
+	},
+	{
+		"omit_destination_beyond_the_key_mask",
+		"gateway/submit.go", " || index >= maxMaskedKeyCount", "",
+		"gateway", "TestEachOfManyDestinationsIsCheckedAtAReplicaThatIsBehind", `expected already_exists`,
+	},
+	{
+		"report_applied_version_of_one_shard",
+		"data/shard/routerget.go", "version = min(version, cmp.Or(group.olderVersion, version))", "version = cmp.Or(group.olderVersion, version); break",
+		"data/shard", "TestGetAtAppliedVersionReturnsThatOfTheOldestReplica", `expected none at`,
+	},
+	{
+		"check_absence_of_another_record",
+		"ordering/sequencer/propose.go", "RecordIndex: uint32(recordCount)", "RecordIndex: uint32(index)",
+		"ordering/sequencer", "TestAbsenceChecksApplyToTheirOwnRecordsBehindAChain", `expected status`,
+	},
+	{
+		"refuse_proposal_with_a_held_record",
+		"ordering/sequencer/certify.go", "own.err != nil && own.hasHeldChain", "false",
+		"ordering/sequencer", "TestRefusedEntryLeavesTheOutcomeOfAHeldRecordUnknown", `expected outcome_unknown`,
+	},
+	{
+		"append_held_record_into_a_range_lease",
+		"ordering/sequencer/entry.go", " && t.passRangeGate(released, c)", "",
+		"ordering/sequencer", "TestHeldRecordObeysARangeLeaseThatBeganMeanwhile", `expected a blocked record`,
+	},
+	{
 		"confirm_changed_snapshot",
 		"gateway/confirm.go", "if isChanged ||", "if isChanged && false ||",
 		"gateway", "TestConfirmSnapshotRefusesAChangedFolder", `the confirmation of snapshot`,
