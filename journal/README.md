@@ -12,6 +12,7 @@ Figures and names of tests here are history, taken at the commit that added them
 | How it survives old and lost disks | [Voter recovery](voter-recovery.md), [old configurations](old-configurations.md), [lost voters](lost-voters.md) |
 | Why a search equals a scan | [Index builder](index-builder.md), [search queries](search-queries.md) |
 | How it is checked | [History checker](history-checker.md), [promise check](promise-check.md), [upgrade check](upgrade-check.md) |
+- [Check of folder leases and absence checks](folder-lease-check.md)
 
 ## Overview
 
@@ -794,3 +795,4 @@ A prefix gives the class: CI for an unreliable check, L for a loss, W for a wron
 - W203: [An abandoned restore fenced the cluster again, and continued](bugs/bug-W203-abandoned-restore-continues.md)
 - W204: [Exports, watches and statistics named purged keys](bugs/bug-W204-export-names-purged-keys.md)
 - [A new base latency repeated the collapse that had preceded it](bugs/bug-new-base-repeats-the-collapse.md)
+- [Callers that give up stop a hot folder](bugs/bug-abandoned-waiters-stop-a-folder.md)

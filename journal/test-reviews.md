@@ -592,3 +592,24 @@ A model that wrote none of these changes read the modified tests of `internal/te
 | Three tests of voters of 0.5.0 were deleted | Justified: `TestNodeServesOnlyWithAnAdjacentRelease` shows that no such cluster serves |
 | The release test filters the recorders' keys from its hits, has 15 ports, and checks the logs of both releases | As strict or stricter: a hit that the recorders crowd out fails it |
 | The wall clock's list has four more entries; a usage case, a helper of the failover tests and 34 planted defects were added | As strict. The two entries of the tracing are limited to one function each |
+
+## Folder leases and absence checks in 0.7.0 (e3e707ca to 49900a84)
+
+A model that wrote none of these changes read their diffs, and ran six mutants against the related tests of each package. [The check](folder-lease-check.md) has its other runs.
+
+| Change | Verdict |
+|---|---|
+| The tests of `data/turn` became transcripts and a property of `lease.Folders` | As strict for order, copies, expiry and leaks. **Weaker** for five promises: the serial rate of an overloaded folder, the two bounds of the predicted wait, the full queue, and that only readers make a folder shared. `folderlimits_test.go` restores them with the former numbers, and adds the limits of leases and held bytes |
+| The new tests of absence checks and held records | **Too weak**: each has one destination, one shard and no chain. All six mutants passed: a mask with only the last key, a key beyond the mask, the applied version of one shard, a record index that ignores chains, a refusal beside a held record, and a held record that passes a range lease. Each now has a test and is a planted defect |
+| `TestBurstAtOneShardDelaysOnlyItsTenant` was deleted | **Weaker**: the other tenant's bound had no successor. `TestBurstAtOneShardDelaysNoOtherTenant` has it. That the burst itself waits for slots was the mechanism, and is gone |
+| `TestIdleHomeDelaysNoSlowTransaction` was renamed | As strict |
+| `backlog_test.go` and `TestForwardedReadsOfOnePrincipalLeaveTurnSlotsForAnother` were deleted | Justified: their only bottleneck was the turn slots, so they would pass without asserting anything. **No test bounds the first reads of an overload**, and nothing in a gateway does |
+| `homebalance_test.go`, the tests of its policy, and the test of a busy run queue were deleted | Justified: there are no homes. No test shows that first reads leave a slow replica. In a simulation they left a silent one within 0.2 s |
+| `TestForwardedTurnWaitersFitTheMemoryOfTheHome` was renamed | Unchanged, but it names a key, so it bounds only range leases. `TestLeasesOfAllOwnersFitTheCapacity` covers folders |
+| `TestProposalFollowsItsPredecessors` became the transcripts of chains and cycles, and `TestHeldRecordFollowsTheHolderAndDelaysNoOther` | As strict: an absent predecessor is the stalled holder |
+| The tests of merged and filtered bodies became those of `SplitChains` | Stricter: chains are random, and two more malformed bodies are refused |
+| `failover_test.go` sleeps for 1 ms between transactions | **Narrower**: transactions that begin at one instant need no longer use all gateways. Justified by the rotation with time |
+| The freshness tests read through gateways; the model compares versions itself | As strict, except that the model no longer runs the product's comparison. `keep_stale_answer_of_replica` covers that |
+| `TestLateRecordsShareLogEntries` moves instead of putting | As strict: a put is never late now |
+| `costtest` with separate roles allows 32,000 bytes for 27,000, 1.4 `ReadPosition` for 1.1 and 1,120 allocations for 1,050 | **Weaker**, and a real cost: 30,467, 1.28 and 1,078 were measured. Listings now pass a gateway. The margins are 4 to 9% |
+| Four planted defects follow their code, and nine are new | As strict |
