@@ -57,6 +57,9 @@ for an f above 3 or a drain below nine hosts.
 They cover a power loss through a conversion, a wrong encoder, sweeps, moves, retirement, forced removal and recovery, a zone lost during a repair, old images, a purge, a backup, a revert and an index
 rebuild from degraded chunks, full disks, and the refusal before `finalize-upgrade`. 15 planted defects fail them.
 
+48 seeds of 8 random faults each passed, beside the record check. An earlier run failed once, with a body whose ninth fragment the checker did not find. The checker overlooked an intact copy
+beside a torn one, which reruns of that seed showed hundreds of times, although the failure itself did not recur. That led to [a bug of the erasure](bugs/bug-purge-keeps-torn-tail.md).
+
 ## Twelve real processes
 
 Three zones, f = 2, and 480 MB in 160 bodies of 0.2 to 9 MB, on one machine with a load average near 55 on 32 cores. The target's 20 GB did not fit its disk. Each read compared every byte.
@@ -70,7 +73,15 @@ Three zones, f = 2, and 480 MB in 160 bodies of 0.2 to 9 MB, on one machine with
 | A host with 63 MB of fragments, emptied | Healthy 5.3 s after its start |
 | A zone destroyed | Every byte read. Two free hosts took one fragment each, and the cluster was healthy 3.8 s after four empty nodes started |
 
-The load of the machine varied more than the coding: later reads of the same coded data reached 699 to 982 MB/s.
+The load of the machine varied more than the coding: later reads of the same coded data reached 699 to 982 MB/s. So a second cluster alternated three times, at a load average near 22:
+
+| | Replicated | Coded | Coded, without a zone |
+|---|---|---|---|
+| Reads, MB/s | 566, 570, 684 | 483, 505, 508 | 952, 713, 661 |
+| p99 of 300 transactions/s, ms | 10.9, 14.7, 14.9 | 21.2, 24.3, 17.5 during the conversion | |
+
+Why reads are faster without a zone is unexplained. **The p99 misses its target of 20%**, by a factor of 1.2 to 1.9. All twelve nodes shared one disk, and the ten seconds included the opening of the fragment stores or a new epoch of each group.
+Only the member charged its budget then. A holder now charges its own too, and returns the delay, since a member without a foreground would otherwise run at its ceiling.
 
 ## Limits
 

@@ -13,6 +13,7 @@ import (
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/data/blob/blobpb"
 	"github.com/palisade-docs/quire/internal/data/blob/erasure"
+	"github.com/palisade-docs/quire/internal/storage/throttle"
 	"github.com/palisade-docs/quire/internal/storage/wal"
 )
 
@@ -158,6 +159,22 @@ func TestPowerLossAtEveryStepOfAConversion(t *testing.T) {
 	if !stubCounts[0] || !stubCounts[9] {
 		t.Errorf("the steps did not span the conversion: they ended with the stub counts %v", stubCounts)
 	}
+}
+
+func TestConversionKeepsToTheBudgetOfAHolder(t *testing.T) {
+	runCodingTest(t, func(t *testing.T, f *codingFixture) {
+		f.stopNode(lastHolder)
+		env := f.RestartNode(lastHolder, f.getFS(lastHolder))
+		env.Background.Maintenance = throttle.NewLimiter(1 << 20)
+		f.openNode(env)
+		f.waitForHolders()
+		time.Sleep(2 * minConversionInterval)
+		debt := env.Background.Maintenance.ChargeBytes(100 << 20)
+		startTime := time.Now()
+		if f.codeChunks(); time.Since(startTime) < debt {
+			t.Errorf("the conversion took %v beside a holder whose budget was exhausted for %v", time.Since(startTime), debt)
+		}
+	})
 }
 
 func TestConversionReplacesTheFragmentOfAWrongEncoder(t *testing.T) {

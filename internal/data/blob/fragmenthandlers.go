@@ -99,6 +99,8 @@ func (f *fragmentHolder) handleStore(ctx context.Context, request *blobpb.StoreF
 		response.MissingIds = appendItemIDs(nil, missingIDs...)
 		return err
 	})
+	// The sender may serve no foreground, and then has no reason of its own to slow down.
+	response.DelayUs = uint64(f.env.Background.Maintenance.ChargeBytes(request.SizeVT()).Microseconds())
 	return response, errors.Join(err, checkAssignment())
 }
 

@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
+	"github.com/palisade-docs/quire/internal/base/lifetime"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/data/blob/blobpb"
@@ -118,7 +120,8 @@ func (s fragmentSender) callStore(ctx context.Context, request *blobpb.StoreFrag
 	if err != nil {
 		return nil, fmt.Errorf("send fragment %d to node %d: %w", s.index, s.target, err)
 	}
-	return response, nil
+	lifetime.Sleep(ctx, time.Duration(response.DelayUs)*time.Microsecond)
+	return response, ctx.Err()
 }
 
 // offerFragments returns those of the ascending ids that the target lacks. headers is nil, or has the header that each must have.

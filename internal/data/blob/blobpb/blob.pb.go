@@ -1733,7 +1733,9 @@ type StoreFragmentsResponse struct {
 	// Changes with each sweep of the set.
 	SweepToken uint64 `protobuf:"fixed64,2,opt,name=sweep_token,json=sweepToken,proto3" json:"sweep_token,omitempty"`
 	// The node has the fragment of every stub.
-	IsComplete    bool `protobuf:"varint,3,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
+	IsComplete bool `protobuf:"varint,3,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
+	// The delay that the node's budget needs before the next request.
+	DelayUs       uint64 `protobuf:"varint,4,opt,name=delay_us,json=delayUs,proto3" json:"delay_us,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1787,6 +1789,13 @@ func (x *StoreFragmentsResponse) GetIsComplete() bool {
 		return x.IsComplete
 	}
 	return false
+}
+
+func (x *StoreFragmentsResponse) GetDelayUs() uint64 {
+	if x != nil {
+		return x.DelayUs
+	}
+	return 0
 }
 
 var File_internal_data_blob_blobpb_blob_proto protoreflect.FileDescriptor
@@ -1916,14 +1925,15 @@ const file_internal_data_blob_blobpb_blob_proto_rawDesc = "" +
 	"\x0foffered_headers\x18\x04 \x03(\fR\x0eofferedHeaders\x12/\n" +
 	"\x05items\x18\x05 \x03(\v2\x19.quire.internal.blob.ItemR\x05items\x12\x1f\n" +
 	"\vsweep_token\x18\x06 \x01(\x06R\n" +
-	"sweepToken\"{\n" +
+	"sweepToken\"\x96\x01\n" +
 	"\x16StoreFragmentsResponse\x12\x1f\n" +
 	"\vmissing_ids\x18\x01 \x01(\fR\n" +
 	"missingIds\x12\x1f\n" +
 	"\vsweep_token\x18\x02 \x01(\x06R\n" +
 	"sweepToken\x12\x1f\n" +
 	"\vis_complete\x18\x03 \x01(\bR\n" +
-	"isComplete*5\n" +
+	"isComplete\x12\x19\n" +
+	"\bdelay_us\x18\x04 \x01(\x04R\adelayUs*5\n" +
 	"\x04Kind\x12\x0e\n" +
 	"\n" +
 	"KIND_CHUNK\x10\x00\x12\x0e\n" +
