@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/lifetime"
+	"github.com/palisade-docs/quire/internal/client/freshness"
 	"github.com/palisade-docs/quire/internal/client/routing"
 	"github.com/palisade-docs/quire/internal/rpc/admission"
 	"github.com/palisade-docs/quire/internal/rpc/api"
@@ -59,6 +60,7 @@ type Client struct {
 	// allowsHiddenWrites is true only for Quire's own tools.
 	allowsHiddenWrites bool
 	ignoresRestores    atomic.Bool
+	snapshots          *freshness.Resolver
 	versions           versionTracker
 	transactions       *admission.Controller
 	activity           transactionActivity
@@ -114,7 +116,7 @@ func newClient(config Config) (*Client, error) {
 		renewalSlots: make(chan struct{}, renewalSlotCount),
 	}
 	client.transactions.RecoverWithoutSamples(client.activity.isUnloaded)
-	client.source = client
+	client.source, client.snapshots = client, freshness.NewResolver(client.tasks, client.resolveVersions)
 	client.router = routing.NewRouter(client.pool, client.tasks, config.Endpoints, client.timeout)
 	client.router.SetLineage(config.Lineage)
 	return client, nil

@@ -96,7 +96,7 @@ func (c *Client) recordLoad(ctx context.Context, options *routing.Options, start
 	switch {
 	case err != nil && ctx.Err() == nil && !options.IsCongested && errcode.Has(err, errcode.Unavailable):
 		c.transactions.RecordOutage()
-	case isCommit && options.Kind != routing.KindCommit || !isCommit && options.Kind != routing.KindTurn:
+	case isCommit && options.Kind != routing.KindCommit || !isCommit && options.Kind != routing.KindTurn && options.Kind != routing.KindReplica:
 	case options.WasOverloaded:
 		c.transactions.RecordRefusal(startTime)
 	case !isCommit:

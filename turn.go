@@ -42,7 +42,7 @@ type sessionTurn struct {
 	listing      *quirev1.ListResult
 }
 
-// sendReadInTurn sends request. If it takes a turn, it repeats it while that is pending.
+// sendReadInTurn sends request. The first read of an attempt of Transact takes the turn of a folder that it lists whole.
 func (s *session) sendReadInTurn(ctx context.Context, options *routing.Options, request *quirev1.ReadRequest) (*quirev1.ReadResponse, error) {
 	if s.isAdmitted {
 		defer s.client.activity.addActiveCount(1)()
@@ -57,23 +57,33 @@ func (s *session) sendReadInTurn(ctx context.Context, options *routing.Options, 
 	if deadline, isSet := ctx.Deadline(); isSet {
 		request.TimeoutMs = computeTimeoutMs(deadline)
 	}
-	options.Gateway, options.Kind = s.client.router.PickTransactionGateway(s.gateway, routing.KindTurn), routing.KindTurn
+	s.turn.ticket = 0
+	response, err := s.readAtReplica(ctx, request)
+	if options.Gateway = s.gateway; response == nil && err == nil {
+		response, err = s.readAtGateway(ctx, options, request)
+	}
+	switch {
+	case err != nil && s.turn.ticket == 0:
+		// Any copy of the request may have got the turn.
+		s.endTurn(&quirev1.EndTurnRequest{Name: request.Lists[0].Prefix, TurnId: request.TurnId, IsAbandoned: true})
+	case err == nil && len(response.Lists) > 0:
+		s.turn.listedFolder, s.turn.grantTime, s.turn.listing = &request.Lists[0].Prefix, time.Now(), response.Lists[0]
+	}
+	return response, err
+}
+
+// readAtGateway repeats request while its turn is pending.
+func (s *session) readAtGateway(ctx context.Context, options *routing.Options, request *quirev1.ReadRequest) (*quirev1.ReadResponse, error) {
+	options.Gateway, options.Kind, request.TurnTicket = s.client.router.PickTransactionGateway(s.gateway, routing.KindTurn), routing.KindTurn, s.turn.ticket
 	startTime := time.Now()
 	for method := api.Read; ; method = api.ReadPending {
 		response, err := sendRequest(ctx, s.client, options, withCurrentTimeout(method.Call), request)
 		if s.gateway = options.Gateway; err != nil {
-			if s.turn.ticket == 0 {
-				// Any copy of the request may have got the turn.
-				s.endTurn(&quirev1.EndTurnRequest{Name: request.Lists[0].Prefix, TurnId: request.TurnId, IsAbandoned: true})
-			}
 			return nil, err
 		}
 		switch s.turn.ticket = response.TurnTicket; {
 		case response.TurnRefusal != "":
 			return nil, newError(CodeOverloaded, "%s", response.TurnRefusal)
-		case !response.TurnPending && len(response.Lists) > 0:
-			s.turn.listedFolder, s.turn.grantTime, s.turn.listing = &request.Lists[0].Prefix, time.Now(), response.Lists[0]
-			fallthrough
 		case !response.TurnPending:
 			return response, nil
 		}

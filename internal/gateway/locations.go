@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/base/release"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
@@ -37,6 +38,7 @@ func listUsableReplicas(state *topology.State, shard *topologypb.Shard) (address
 
 func packLocations(state *topology.State, request *quirev1.LocateShardsRequest) *quirev1.PackedLocations {
 	packed, stripes := &quirev1.PackedLocations{}, state.Map.PackStripes(request.Prefix)
+	packed.AllowsDirectReads = topology.GetClusterVersion(state.Map.ClusterMap) >= release.ClusterVersion7
 	knownIDs, addressIndexes := slices.Sorted(slices.Values(request.KnownSegmentIds)), map[string]uint32{}
 	for _, segment := range stripes.Segments {
 		sent := &quirev1.PackedLocations_Segment{Id: segment.Id}

@@ -48,6 +48,7 @@ func runWithEachRoute(t *testing.T, test func(f *separatedFixture, client *quire
 		t.Run(name, func(t *testing.T) {
 			runWithSeparateRoles(t, func(f *separatedFixture) {
 				routed := &separatedFixture{T: f.T, client: connectClient(f)}
+				// The first transaction makes the client locate the shards.
 				routed.requireOneAttempt(routed.transactInFolder("a/", 0, func(tx *quire.Tx) { tx.Put("a/old", []byte("1")) }))
 				time.Sleep(2 * time.Second)
 				test(f, routed.client)

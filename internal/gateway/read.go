@@ -42,8 +42,10 @@ func (g *Gateway) Read(ctx context.Context, request *quirev1.ReadRequest) (*quir
 		return nil, err
 	}
 	read := g.readWithoutTurn
-	if canTakeTurn(ctx, request) {
+	if request.TurnHoldMs != 0 && canBeginTransaction(ctx, request) {
 		read = g.readInTurn
+	} else if request.DirectMinVersion != 0 && canBeginTransaction(ctx, request) {
+		read = g.readDirectly
 	}
 	response, err := read(ctx, request)
 	if err == nil && request.Snapshot == 0 {
@@ -122,7 +124,7 @@ func (g *Gateway) readMetered(ctx context.Context, memory *memoryMeter, request 
 			return err
 		}
 		isSealed, shards := index == 0 && shouldSeal, g.shards
-		shards.cachesLocalReads = request.TurnHoldMs == 0
+		shards.cachesLocalReads = request.TurnHoldMs == 0 && request.DirectMinVersion == 0
 		page, err := g.listPage(ctx, shards, memory, snapshot, request.Lists[index], maxListedBytes/len(request.Lists), isSealed)
 		if err != nil {
 			return err

@@ -101,16 +101,21 @@ func (r *turnReader) callReplicas(ctx context.Context, hedger *hedge.Hedger, min
 }
 
 func (g *Gateway) handleReplicaRead(ctx context.Context, forwarded *gatewaypb.ReplicaReadRequest) (*quirev1.ReadResponse, error) {
-	request := &quirev1.ReadRequest{Gets: forwarded.Gets, Lists: forwarded.Lists, TurnHoldMs: 1}
+	request := &quirev1.ReadRequest{Gets: forwarded.Gets, Lists: forwarded.Lists, DirectMinVersion: max(forwarded.MinVersion, keyspace.InitialVersion)}
 	if len(request.Lists) == 0 {
 		return nil, errcode.New(errcode.InvalidArgument, "lists of a forwarded read is empty")
 	}
-	version, err := g.config.Shards.WaitForLocalVersion(ctx, request.Lists[0].Prefix, forwarded.MinVersion)
-	if err == nil {
-		err = reserveReadMemory(ctx, request)
+	if err := reserveReadMemory(ctx, request); err != nil {
+		return nil, err
 	}
+	return g.readAtAppliedVersion(auth.WithPrincipal(ctx, auth.Principal{Name: forwarded.Principal}), request)
+}
+
+// readAtAppliedVersion reads at the version of the local replica, once that is at least DirectMinVersion, and seals the first listing.
+func (g *Gateway) readAtAppliedVersion(ctx context.Context, request *quirev1.ReadRequest) (*quirev1.ReadResponse, error) {
+	version, err := g.config.Shards.WaitForLocalVersion(ctx, request.Lists[0].Prefix, request.DirectMinVersion)
 	if err != nil {
 		return nil, err
 	}
-	return g.readAtSnapshot(auth.WithPrincipal(ctx, auth.Principal{Name: forwarded.Principal}), request, version, true, request.Lists[0].Packed)
+	return g.readAtSnapshot(ctx, request, version, true, request.Lists[0].Packed)
 }

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"math/rand/v2"
@@ -27,14 +26,14 @@ const (
 	maxFirstReadPosition = 4
 )
 
-// canTakeTurn reports whether a read asks for a turn and may have one.
-func canTakeTurn(ctx context.Context, request *quirev1.ReadRequest) bool {
-	if request.TurnHoldMs == 0 || request.Snapshot != 0 || len(request.Lists) == 0 {
-		return false
-	}
+// canBeginTransaction reports whether a read lists a folder at a snapshot of the gateway's choice, for a caller that may commit.
+func canBeginTransaction(ctx context.Context, request *quirev1.ReadRequest) bool {
+	return request.Snapshot == 0 && len(request.Lists) > 0 && keyspace.GetFolder(request.Lists[0].GetPrefix()) == request.Lists[0].GetPrefix() && hasWriteRight(ctx)
+}
+
+func hasWriteRight(ctx context.Context) bool {
 	principal, _ := auth.GetPrincipal(ctx)
-	prefix := request.Lists[0].GetPrefix()
-	return principal.Rights.Has(auth.RightWrite) && keyspace.GetFolder(prefix) == prefix
+	return principal.Rights.Has(auth.RightWrite)
 }
 
 // scopeTurnID returns random bits for 0, and otherwise bits that no other principal gets or can compute. A ticket, which
@@ -66,8 +65,8 @@ func (g *Gateway) readInTurn(ctx context.Context, request *quirev1.ReadRequest) 
 	turn.IsRetry, turn.TimeoutMs, turn.AwaitsWrites = request.TurnRetry, request.TimeoutMs, reader.isLocal
 	round := g.config.Sequencer.BeginFolderLease(turn)
 	defer func() {
-		// A caller with a turn id or a ticket ends the turn itself, since a copy of its request may share it.
-		if isFirstCall && request.TurnId == 0 && cmp.Or(err, ctx.Err()) != nil {
+		// A caller with a turn id ends the turn itself, since a copy of its request may share it. One with a ticket may repeat a failed call.
+		if request.TurnId == 0 && (ctx.Err() != nil || isFirstCall && err != nil) {
 			g.config.Sequencer.ReleaseFolderLease(id, false)
 		}
 	}()

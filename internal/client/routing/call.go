@@ -62,8 +62,9 @@ type Options struct {
 	IsDecision bool
 	// IsCostly ends the call once maxCostlyLossCount connections have failed under its request.
 	IsCostly bool
-	// HedgesEarly marks a call with a Kind that is cheap to repeat elsewhere.
+	// HedgesEarly marks a call with a Kind that is cheap to repeat elsewhere. For KindReplica, that is at a replica of Folder.
 	HedgesEarly bool
+	Folder      string
 	// HasUnknownEffect is set by Call if a failed attempt may have taken effect.
 	HasUnknownEffect bool
 	// IsCongested is set by Call if it timed out at nodes that are reachable and report no lasting outage.

@@ -56,9 +56,12 @@ func (c *call[Request, Response]) startEarlyHedgeIfDue(now time.Time) {
 	}
 }
 
-// pickEarlyTarget returns the faster of two commit gateways other than first. It may return nil.
+// pickEarlyTarget returns another replica than first, or the faster of two other commit gateways. It may return nil.
 func (c *call[Request, Response]) pickEarlyTarget(first *Gateway) (target *Gateway) {
 	list, kind := c.router.list.Load(), c.options.Kind
+	if kind == KindReplica {
+		return c.router.selectReplica(c.options.Folder, first)
+	}
 	candidates, now := list.preferred, time.Now()
 	for index, offset, foundCount := 0, rand.IntN(len(candidates)+1), 0; index < len(candidates) && foundCount < 2; index++ {
 		candidate := candidates[(offset+index)%len(candidates)]

@@ -14,8 +14,10 @@ const (
 	KindUnmeasured CallKind = iota
 	KindRead
 	KindCommit
-	// KindTurn is the first read in a turn.
+	// The first read of a transaction is one call of KindTurn, or one of KindReplica beside one of KindSnapshot.
 	KindTurn
+	KindReplica
+	KindSnapshot
 	callKindCount
 )
 

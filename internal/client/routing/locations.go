@@ -21,12 +21,13 @@ type shardLocations struct {
 	addresses map[uint64][]string
 	fetchTime time.Time
 	// readOwnerIDs is by the address of a replica.
-	readOwnerIDs map[string]uint64
+	readOwnerIDs      map[string]uint64
+	allowsDirectReads bool
 }
 
 // unpackLocations decodes packed, which omits the content of knownSegments.
 func unpackLocations(packed *quirev1.PackedLocations, knownSegments map[uint64][]byte) (locations *shardLocations, err error) {
-	locations = &shardLocations{segments: map[uint64][]byte{}, addresses: map[uint64][]string{}, fetchTime: time.Now()}
+	locations = &shardLocations{segments: map[uint64][]byte{}, addresses: map[uint64][]string{}, fetchTime: time.Now(), allowsDirectReads: packed.GetAllowsDirectReads()}
 	segments := make([][]byte, len(packed.GetSegments()))
 	for index, segment := range packed.GetSegments() {
 		if segments[index] = segment.Stripes; len(segment.Stripes) == 0 {
@@ -50,8 +51,8 @@ func unpackLocations(packed *quirev1.PackedLocations, knownSegments map[uint64][
 	return locations, err
 }
 
-// requestLocations makes the router fetch the locations of the shards, at most once in minDiscoveryInterval.
-func (r *Router) requestLocations() { r.locationRequests.Send() }
+// RequestLocations makes the router fetch the locations of the shards, at most once in minDiscoveryInterval.
+func (r *Router) RequestLocations() { r.locationRequests.Send() }
 
 func (r *Router) runLocation(ctx context.Context) {
 	var knownSegments map[uint64][]byte
@@ -73,7 +74,7 @@ func (r *Router) runLocation(ctx context.Context) {
 func (r *Router) findReplicas(key string) []string {
 	locations := r.locations.Load()
 	if locations == nil || time.Since(locations.fetchTime) > maxDiscoveryInterval {
-		r.requestLocations()
+		r.RequestLocations()
 	}
 	if locations == nil {
 		return nil

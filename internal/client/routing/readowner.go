@@ -48,7 +48,7 @@ func (r *Router) PickReadGateway(folder string) *Gateway {
 func (r *Router) findReadOwner(folder string) *Gateway {
 	locations := r.locations.Load()
 	if locations == nil && r.reads.totalCount.Load()%readWindowLength == 0 {
-		r.requestLocations()
+		r.RequestLocations()
 	}
 	if locations != nil {
 		addresses := r.findReplicas(folder)

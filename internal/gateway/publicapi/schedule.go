@@ -70,7 +70,7 @@ func classifyRequest(principalName string, message any, requestBytes int) admiss
 	switch message := message.(type) {
 	case *quirev1.ReadRequest:
 		key, request.Class = api.GetFirstKey(message), admission.ClassRead
-		request.HasTurn, request.IsContinuation = message.TurnHoldMs != 0, message.TurnTicket != 0
+		request.HasTurn, request.IsContinuation = message.TurnHoldMs != 0 || message.DirectMinVersion != 0, message.TurnTicket != 0
 	case *quirev1.CommitRequest:
 		key, request.Class = gateway.GetFirstWrittenKey(message), admission.ClassCommit
 		if len(message.Writes) > maxSmallWriteCount || slices.ContainsFunc(message.Writes, gateway.IsRecursiveWrite) {
@@ -121,6 +121,8 @@ func estimateCost(message any, requestBytes, responseBytes int, latency time.Dur
 		}
 	case *quirev1.PinSnapshotRequest, *quirev1.SetHoldRequest, *quirev1.UnpinSnapshotRequest, *quirev1.RenewUploadRequest, *quirev1.ResolveOutcomeRequest:
 		cost += logEntryCost
+	case *quirev1.ResolveVersionsRequest:
+		cost += time.Duration(len(message.Turns)) * itemCost
 	case *quirev1.WatchRequest:
 		cost += watchCost
 	case *quirev1.SearchRequest:

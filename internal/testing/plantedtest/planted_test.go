@@ -311,11 +311,16 @@ var defects = []defect{
 	{
 		"grant_turn_at_stale_snapshot_under_faults",
 		"gateway/turnreader.go", "return r.gateway.shards.writes.FindEquivalentVersion(snapshot, r.folders...)", "return 1",
-		"testing/faulttest", "TestRandomFaults/^nodes=[35],", `(current_reads|fresh_snapshot): line`,
+		"testing/faulttest", "TestRandomFaults/^nodes=[35],", `(current_reads|fresh_snapshot|snapshot_read): line`,
 	},
 	{
 		"keep_stale_answer_of_replica",
 		"gateway/turnreader.go", "r.response.GetSnapshot() < minVersion", "r.response == nil",
+		"gateway", "TestReplicaThatIsBehindReadsAgain/^one_gateway$", `stale`,
+	},
+	{
+		"keep_stale_answer_of_direct_read",
+		"../directread.go", "isStale := response.Snapshot < answer.EquivalentVersion", "isStale := false",
 		"gateway", "TestReplicaThatIsBehindReadsAgain/^discovery$", `stale`,
 	},
 	{

@@ -144,9 +144,11 @@ type PackedLocations struct {
 	Shards    []*PackedLocations_Shard   `protobuf:"bytes,4,rep,name=shards,proto3" json:"shards,omitempty"`
 	Addresses []string                   `protobuf:"bytes,3,rep,name=addresses,proto3" json:"addresses,omitempty"`
 	// For each address, the id of the gateway that reads from it in the largest batches, or 0.
-	ReadOwnerIds  []uint64 `protobuf:"varint,10,rep,packed,name=read_owner_ids,json=readOwnerIds,proto3" json:"read_owner_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ReadOwnerIds []uint64 `protobuf:"varint,10,rep,packed,name=read_owner_ids,json=readOwnerIds,proto3" json:"read_owner_ids,omitempty"`
+	// Every node accepts direct_min_version and turns.
+	AllowsDirectReads bool `protobuf:"varint,11,opt,name=allows_direct_reads,json=allowsDirectReads,proto3" json:"allows_direct_reads,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *PackedLocations) Reset() {
@@ -207,6 +209,13 @@ func (x *PackedLocations) GetReadOwnerIds() []uint64 {
 	return nil
 }
 
+func (x *PackedLocations) GetAllowsDirectReads() bool {
+	if x != nil {
+		return x.AllowsDirectReads
+	}
+	return false
+}
+
 type ShardLocation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The exclusive upper bound of the stripe's keys.
@@ -264,7 +273,9 @@ func (x *ShardLocation) GetAddresses() []string {
 type ResolveVersionsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// At most 16,384 keys or listing prefixes. Their folders must lie under the prefix of the token.
-	Keys          []string `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	Keys []string `protobuf:"bytes,1,rep,name=keys,proto3" json:"keys,omitempty"`
+	// Ignored without the write right.
+	Turns         []*TurnRequest `protobuf:"bytes,2,rep,name=turns,proto3" json:"turns,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -306,18 +317,157 @@ func (x *ResolveVersionsRequest) GetKeys() []string {
 	return nil
 }
 
+func (x *ResolveVersionsRequest) GetTurns() []*TurnRequest {
+	if x != nil {
+		return x.Turns
+	}
+	return nil
+}
+
+// TurnRequest has the fields of a ReadRequest that takes the turn on the folder of keys[key_index].
+type TurnRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	KeyIndex      uint32                 `protobuf:"varint,1,opt,name=key_index,json=keyIndex,proto3" json:"key_index,omitempty"`
+	HoldMs        uint32                 `protobuf:"varint,2,opt,name=hold_ms,json=holdMs,proto3" json:"hold_ms,omitempty"`
+	TurnId        uint32                 `protobuf:"fixed32,3,opt,name=turn_id,json=turnId,proto3" json:"turn_id,omitempty"`
+	IsRetry       bool                   `protobuf:"varint,4,opt,name=is_retry,json=isRetry,proto3" json:"is_retry,omitempty"`
+	TimeoutMs     uint32                 `protobuf:"varint,5,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TurnRequest) Reset() {
+	*x = TurnRequest{}
+	mi := &file_proto_quire_v1_direct_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TurnRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TurnRequest) ProtoMessage() {}
+
+func (x *TurnRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_quire_v1_direct_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TurnRequest.ProtoReflect.Descriptor instead.
+func (*TurnRequest) Descriptor() ([]byte, []int) {
+	return file_proto_quire_v1_direct_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *TurnRequest) GetKeyIndex() uint32 {
+	if x != nil {
+		return x.KeyIndex
+	}
+	return 0
+}
+
+func (x *TurnRequest) GetHoldMs() uint32 {
+	if x != nil {
+		return x.HoldMs
+	}
+	return 0
+}
+
+func (x *TurnRequest) GetTurnId() uint32 {
+	if x != nil {
+		return x.TurnId
+	}
+	return 0
+}
+
+func (x *TurnRequest) GetIsRetry() bool {
+	if x != nil {
+		return x.IsRetry
+	}
+	return false
+}
+
+func (x *TurnRequest) GetTimeoutMs() uint32 {
+	if x != nil {
+		return x.TimeoutMs
+	}
+	return 0
+}
+
+type ResolvedTurn struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 0 without a turn.
+	Ticket uint64 `protobuf:"fixed64,1,opt,name=ticket,proto3" json:"ticket,omitempty"`
+	// The turn has not begun. Pass ticket to a Read at a gateway.
+	IsPending     bool `protobuf:"varint,2,opt,name=is_pending,json=isPending,proto3" json:"is_pending,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ResolvedTurn) Reset() {
+	*x = ResolvedTurn{}
+	mi := &file_proto_quire_v1_direct_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ResolvedTurn) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ResolvedTurn) ProtoMessage() {}
+
+func (x *ResolvedTurn) ProtoReflect() protoreflect.Message {
+	mi := &file_proto_quire_v1_direct_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ResolvedTurn.ProtoReflect.Descriptor instead.
+func (*ResolvedTurn) Descriptor() ([]byte, []int) {
+	return file_proto_quire_v1_direct_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ResolvedTurn) GetTicket() uint64 {
+	if x != nil {
+		return x.Ticket
+	}
+	return 0
+}
+
+func (x *ResolvedTurn) GetIsPending() bool {
+	if x != nil {
+		return x.IsPending
+	}
+	return false
+}
+
 type ResolveVersionsResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Snapshot uint64                 `protobuf:"varint,1,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	// For each key, a version from which through snapshot nothing changed in its folder or below.
-	EquivalentVersions []uint64 `protobuf:"varint,2,rep,packed,name=equivalent_versions,json=equivalentVersions,proto3" json:"equivalent_versions,omitempty"`
+	EquivalentVersions []uint64        `protobuf:"varint,2,rep,packed,name=equivalent_versions,json=equivalentVersions,proto3" json:"equivalent_versions,omitempty"`
+	Turns              []*ResolvedTurn `protobuf:"bytes,4,rep,name=turns,proto3" json:"turns,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ResolveVersionsResponse) Reset() {
 	*x = ResolveVersionsResponse{}
-	mi := &file_proto_quire_v1_direct_proto_msgTypes[5]
+	mi := &file_proto_quire_v1_direct_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -329,7 +479,7 @@ func (x *ResolveVersionsResponse) String() string {
 func (*ResolveVersionsResponse) ProtoMessage() {}
 
 func (x *ResolveVersionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_direct_proto_msgTypes[5]
+	mi := &file_proto_quire_v1_direct_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -342,7 +492,7 @@ func (x *ResolveVersionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ResolveVersionsResponse.ProtoReflect.Descriptor instead.
 func (*ResolveVersionsResponse) Descriptor() ([]byte, []int) {
-	return file_proto_quire_v1_direct_proto_rawDescGZIP(), []int{5}
+	return file_proto_quire_v1_direct_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ResolveVersionsResponse) GetSnapshot() uint64 {
@@ -359,6 +509,13 @@ func (x *ResolveVersionsResponse) GetEquivalentVersions() []uint64 {
 	return nil
 }
 
+func (x *ResolveVersionsResponse) GetTurns() []*ResolvedTurn {
+	if x != nil {
+		return x.Turns
+	}
+	return nil
+}
+
 type PackedLocations_Segment struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"fixed64,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -370,7 +527,7 @@ type PackedLocations_Segment struct {
 
 func (x *PackedLocations_Segment) Reset() {
 	*x = PackedLocations_Segment{}
-	mi := &file_proto_quire_v1_direct_proto_msgTypes[6]
+	mi := &file_proto_quire_v1_direct_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -382,7 +539,7 @@ func (x *PackedLocations_Segment) String() string {
 func (*PackedLocations_Segment) ProtoMessage() {}
 
 func (x *PackedLocations_Segment) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_direct_proto_msgTypes[6]
+	mi := &file_proto_quire_v1_direct_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -422,7 +579,7 @@ type PackedLocations_Shard struct {
 
 func (x *PackedLocations_Shard) Reset() {
 	*x = PackedLocations_Shard{}
-	mi := &file_proto_quire_v1_direct_proto_msgTypes[7]
+	mi := &file_proto_quire_v1_direct_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -434,7 +591,7 @@ func (x *PackedLocations_Shard) String() string {
 func (*PackedLocations_Shard) ProtoMessage() {}
 
 func (x *PackedLocations_Shard) ProtoReflect() protoreflect.Message {
-	mi := &file_proto_quire_v1_direct_proto_msgTypes[7]
+	mi := &file_proto_quire_v1_direct_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -475,13 +632,14 @@ const file_proto_quire_v1_direct_proto_rawDesc = "" +
 	"\x11known_segment_ids\x18\x03 \x03(\x06R\x0fknownSegmentIds\"z\n" +
 	"\x14LocateShardsResponse\x12/\n" +
 	"\x06shards\x18\x01 \x03(\v2\x17.quire.v1.ShardLocationR\x06shards\x121\n" +
-	"\x06packed\x18\x02 \x01(\v2\x19.quire.v1.PackedLocationsR\x06packed\"\xca\x02\n" +
+	"\x06packed\x18\x02 \x01(\v2\x19.quire.v1.PackedLocationsR\x06packed\"\xfa\x02\n" +
 	"\x0fPackedLocations\x12=\n" +
 	"\bsegments\x18\x01 \x03(\v2!.quire.v1.PackedLocations.SegmentR\bsegments\x127\n" +
 	"\x06shards\x18\x04 \x03(\v2\x1f.quire.v1.PackedLocations.ShardR\x06shards\x12\x1c\n" +
 	"\taddresses\x18\x03 \x03(\tR\taddresses\x12$\n" +
 	"\x0eread_owner_ids\x18\n" +
-	" \x03(\x04R\freadOwnerIds\x1a3\n" +
+	" \x03(\x04R\freadOwnerIds\x12.\n" +
+	"\x13allows_direct_reads\x18\v \x01(\bR\x11allowsDirectReads\x1a3\n" +
 	"\aSegment\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x06R\x02id\x12\x18\n" +
 	"\astripes\x18\x02 \x01(\fR\astripes\x1a@\n" +
@@ -490,12 +648,25 @@ const file_proto_quire_v1_direct_proto_rawDesc = "" +
 	"\x0faddress_indexes\x18\x02 \x03(\rR\x0eaddressIndexesJ\x04\b\x02\x10\x03\"?\n" +
 	"\rShardLocation\x12\x10\n" +
 	"\x03end\x18\x01 \x01(\fR\x03end\x12\x1c\n" +
-	"\taddresses\x18\x02 \x03(\tR\taddresses\",\n" +
+	"\taddresses\x18\x02 \x03(\tR\taddresses\"Y\n" +
 	"\x16ResolveVersionsRequest\x12\x12\n" +
-	"\x04keys\x18\x01 \x03(\tR\x04keys\"l\n" +
+	"\x04keys\x18\x01 \x03(\tR\x04keys\x12+\n" +
+	"\x05turns\x18\x02 \x03(\v2\x15.quire.v1.TurnRequestR\x05turns\"\x96\x01\n" +
+	"\vTurnRequest\x12\x1b\n" +
+	"\tkey_index\x18\x01 \x01(\rR\bkeyIndex\x12\x17\n" +
+	"\ahold_ms\x18\x02 \x01(\rR\x06holdMs\x12\x17\n" +
+	"\aturn_id\x18\x03 \x01(\aR\x06turnId\x12\x19\n" +
+	"\bis_retry\x18\x04 \x01(\bR\aisRetry\x12\x1d\n" +
+	"\n" +
+	"timeout_ms\x18\x05 \x01(\rR\ttimeoutMs\"E\n" +
+	"\fResolvedTurn\x12\x16\n" +
+	"\x06ticket\x18\x01 \x01(\x06R\x06ticket\x12\x1d\n" +
+	"\n" +
+	"is_pending\x18\x02 \x01(\bR\tisPending\"\x9a\x01\n" +
 	"\x17ResolveVersionsResponse\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x12/\n" +
-	"\x13equivalent_versions\x18\x02 \x03(\x04R\x12equivalentVersionsJ\x04\b\x03\x10\x042\xba\x01\n" +
+	"\x13equivalent_versions\x18\x02 \x03(\x04R\x12equivalentVersions\x12,\n" +
+	"\x05turns\x18\x04 \x03(\v2\x16.quire.v1.ResolvedTurnR\x05turnsJ\x04\b\x03\x10\x042\xba\x01\n" +
 	"\x11DirectReadService\x12M\n" +
 	"\fLocateShards\x12\x1d.quire.v1.LocateShardsRequest\x1a\x1e.quire.v1.LocateShardsResponse\x12V\n" +
 	"\x0fResolveVersions\x12 .quire.v1.ResolveVersionsRequest\x1a!.quire.v1.ResolveVersionsResponseB7Z5github.com/palisade-docs/quire/proto/quire/v1;quirev1b\x06proto3"
@@ -512,31 +683,35 @@ func file_proto_quire_v1_direct_proto_rawDescGZIP() []byte {
 	return file_proto_quire_v1_direct_proto_rawDescData
 }
 
-var file_proto_quire_v1_direct_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_proto_quire_v1_direct_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_proto_quire_v1_direct_proto_goTypes = []any{
 	(*LocateShardsRequest)(nil),     // 0: quire.v1.LocateShardsRequest
 	(*LocateShardsResponse)(nil),    // 1: quire.v1.LocateShardsResponse
 	(*PackedLocations)(nil),         // 2: quire.v1.PackedLocations
 	(*ShardLocation)(nil),           // 3: quire.v1.ShardLocation
 	(*ResolveVersionsRequest)(nil),  // 4: quire.v1.ResolveVersionsRequest
-	(*ResolveVersionsResponse)(nil), // 5: quire.v1.ResolveVersionsResponse
-	(*PackedLocations_Segment)(nil), // 6: quire.v1.PackedLocations.Segment
-	(*PackedLocations_Shard)(nil),   // 7: quire.v1.PackedLocations.Shard
+	(*TurnRequest)(nil),             // 5: quire.v1.TurnRequest
+	(*ResolvedTurn)(nil),            // 6: quire.v1.ResolvedTurn
+	(*ResolveVersionsResponse)(nil), // 7: quire.v1.ResolveVersionsResponse
+	(*PackedLocations_Segment)(nil), // 8: quire.v1.PackedLocations.Segment
+	(*PackedLocations_Shard)(nil),   // 9: quire.v1.PackedLocations.Shard
 }
 var file_proto_quire_v1_direct_proto_depIdxs = []int32{
 	3, // 0: quire.v1.LocateShardsResponse.shards:type_name -> quire.v1.ShardLocation
 	2, // 1: quire.v1.LocateShardsResponse.packed:type_name -> quire.v1.PackedLocations
-	6, // 2: quire.v1.PackedLocations.segments:type_name -> quire.v1.PackedLocations.Segment
-	7, // 3: quire.v1.PackedLocations.shards:type_name -> quire.v1.PackedLocations.Shard
-	0, // 4: quire.v1.DirectReadService.LocateShards:input_type -> quire.v1.LocateShardsRequest
-	4, // 5: quire.v1.DirectReadService.ResolveVersions:input_type -> quire.v1.ResolveVersionsRequest
-	1, // 6: quire.v1.DirectReadService.LocateShards:output_type -> quire.v1.LocateShardsResponse
-	5, // 7: quire.v1.DirectReadService.ResolveVersions:output_type -> quire.v1.ResolveVersionsResponse
-	6, // [6:8] is the sub-list for method output_type
-	4, // [4:6] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	8, // 2: quire.v1.PackedLocations.segments:type_name -> quire.v1.PackedLocations.Segment
+	9, // 3: quire.v1.PackedLocations.shards:type_name -> quire.v1.PackedLocations.Shard
+	5, // 4: quire.v1.ResolveVersionsRequest.turns:type_name -> quire.v1.TurnRequest
+	6, // 5: quire.v1.ResolveVersionsResponse.turns:type_name -> quire.v1.ResolvedTurn
+	0, // 6: quire.v1.DirectReadService.LocateShards:input_type -> quire.v1.LocateShardsRequest
+	4, // 7: quire.v1.DirectReadService.ResolveVersions:input_type -> quire.v1.ResolveVersionsRequest
+	1, // 8: quire.v1.DirectReadService.LocateShards:output_type -> quire.v1.LocateShardsResponse
+	7, // 9: quire.v1.DirectReadService.ResolveVersions:output_type -> quire.v1.ResolveVersionsResponse
+	8, // [8:10] is the sub-list for method output_type
+	6, // [6:8] is the sub-list for method input_type
+	6, // [6:6] is the sub-list for extension type_name
+	6, // [6:6] is the sub-list for extension extendee
+	0, // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_proto_quire_v1_direct_proto_init() }
@@ -551,7 +726,7 @@ func file_proto_quire_v1_direct_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_proto_quire_v1_direct_proto_rawDesc), len(file_proto_quire_v1_direct_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

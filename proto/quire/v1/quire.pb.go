@@ -286,9 +286,11 @@ type ReadRequest struct {
 	HistorySnapshot uint64 `protobuf:"varint,81,opt,name=history_snapshot,json=historySnapshot,proto3" json:"history_snapshot,omitempty"`
 	// From an earlier response. The read ignores the purges after that response, while the read window or a pin keeps the
 	// version of that time. Without a valid ticket, it fails if any purge after `snapshot` overlaps it, and needs a leader.
-	ReadTicket    []byte `protobuf:"bytes,82,opt,name=read_ticket,json=readTicket,proto3" json:"read_ticket,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ReadTicket []byte `protobuf:"bytes,82,opt,name=read_ticket,json=readTicket,proto3" json:"read_ticket,omitempty"`
+	// For DirectReadService. A replica of the first listing may use any snapshot from this version on.
+	DirectMinVersion uint64 `protobuf:"varint,84,opt,name=direct_min_version,json=directMinVersion,proto3" json:"direct_min_version,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ReadRequest) Reset() {
@@ -417,6 +419,13 @@ func (x *ReadRequest) GetReadTicket() []byte {
 		return x.ReadTicket
 	}
 	return nil
+}
+
+func (x *ReadRequest) GetDirectMinVersion() uint64 {
+	if x != nil {
+		return x.DirectMinVersion
+	}
+	return 0
 }
 
 type Get struct {
@@ -564,7 +573,7 @@ type ReadResponse struct {
 	// Nothing was read, because the queue is long or the turn has not begun within 100 ms. Repeat the
 	// request at once with turn_ticket, which keeps its position in the queue.
 	TurnPending bool `protobuf:"varint,5,opt,name=turn_pending,json=turnPending,proto3" json:"turn_pending,omitempty"`
-	// Never set.
+	// The snapshot was chosen under direct_min_version.
 	MayBeStale bool `protobuf:"varint,6,opt,name=may_be_stale,json=mayBeStale,proto3" json:"may_be_stale,omitempty"`
 	// Why nothing was read: the turn would come too late for timeout_ms, through any node.
 	TurnRefusal string `protobuf:"bytes,7,opt,name=turn_refusal,json=turnRefusal,proto3" json:"turn_refusal,omitempty"`
@@ -6428,7 +6437,7 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\x15content_type_declared\x18\t \x01(\bR\x13contentTypeDeclared\x1a;\n" +
 	"\rMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xe3\x03\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\x91\x04\n" +
 	"\vReadRequest\x12\x1a\n" +
 	"\bsnapshot\x18\x01 \x01(\x04R\bsnapshot\x12!\n" +
 	"\x04gets\x18\x02 \x03(\v2\r.quire.v1.GetR\x04gets\x12$\n" +
@@ -6450,7 +6459,8 @@ const file_proto_quire_v1_quire_proto_rawDesc = "" +
 	"\tread_only\x18P \x01(\bR\breadOnly\x12)\n" +
 	"\x10history_snapshot\x18Q \x01(\x04R\x0fhistorySnapshot\x12\x1f\n" +
 	"\vread_ticket\x18R \x01(\fR\n" +
-	"readTicket\"4\n" +
+	"readTicket\x12,\n" +
+	"\x12direct_min_version\x18T \x01(\x04R\x10directMinVersion\"4\n" +
 	"\x03Get\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1b\n" +
 	"\twith_body\x18\x02 \x01(\bR\bwithBody\"\x8c\x01\n" +

@@ -118,6 +118,7 @@ func (m *ReadRequest) CloneVT() *ReadRequest {
 	r.IgnoresRestore = m.IgnoresRestore
 	r.ReadOnly = m.ReadOnly
 	r.HistorySnapshot = m.HistorySnapshot
+	r.DirectMinVersion = m.DirectMinVersion
 	if rhs := m.Gets; rhs != nil {
 		tmpContainer := make([]*Get, len(rhs))
 		for k, v := range rhs {
@@ -2432,6 +2433,13 @@ func (m *ReadRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DirectMinVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DirectMinVersion))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xa0
 	}
 	if len(m.ReadTicket) > 0 {
 		i -= len(m.ReadTicket)
@@ -8049,6 +8057,9 @@ func (m *ReadRequest) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.DirectMinVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DirectMinVersion))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -11113,6 +11124,25 @@ func (m *ReadRequest) UnmarshalVT(dAtA []byte) error {
 				m.ReadTicket = []byte{}
 			}
 			iNdEx = postIndex
+		case 84:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DirectMinVersion", wireType)
+			}
+			m.DirectMinVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DirectMinVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -24981,6 +25011,25 @@ func (m *ReadRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.ReadTicket = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 84:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DirectMinVersion", wireType)
+			}
+			m.DirectMinVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DirectMinVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
