@@ -8,26 +8,34 @@ import (
 )
 
 const (
-	busyFolderSlotCount = 4096
+	busyFolderSlotCount = 1024
 	// busyFolderDuration is how long the reads of a busy folder go through gateways, which learn of its writes a round trip earlier.
-	busyFolderDuration = 5 * time.Second
+	busyFolderDuration = time.Second
 )
 
-// busyFolders holds when each folder stops counting as busy, since readSliceOrigin. A collision only changes a route.
-type busyFolders [busyFolderSlotCount]atomic.Int64
+// busyFolders is a direct-mapped set. An entry that is overwritten early only changes a route.
+type busyFolders [busyFolderSlotCount]atomic.Pointer[busyFolder]
 
-func (b *busyFolders) getSlot(folder string) *atomic.Int64 {
-	return &b[xxhash.Sum64String(folder)%busyFolderSlotCount]
+type busyFolder struct {
+	hash    uint64
+	endTime time.Time
 }
 
 // MarkBusyFolder takes a folder whose replica was behind, or whose turn was taken.
 func (r *Router) MarkBusyFolder(folder string) {
-	r.busyFolders.getSlot(folder).Store(int64(time.Since(r.readSliceOrigin) + busyFolderDuration))
+	hash := xxhash.Sum64String(folder)
+	r.busyFolders[hash%busyFolderSlotCount].Store(&busyFolder{hash, time.Now().Add(busyFolderDuration)})
+}
+
+func (r *Router) isBusyFolder(folder string) bool {
+	hash := xxhash.Sum64String(folder)
+	entry := r.busyFolders[hash%busyFolderSlotCount].Load()
+	return entry != nil && entry.hash == hash && time.Now().Before(entry.endTime)
 }
 
 // PickReplica returns the replica for the first read of a transaction in folder, or nil if a gateway should serve that.
 func (r *Router) PickReplica(folder string) *Gateway {
-	if !r.list.Load().hasRemoteReads || r.busyFolders.getSlot(folder).Load() > int64(time.Since(r.readSliceOrigin)) {
+	if !r.list.Load().hasRemoteReads || r.isBusyFolder(folder) {
 		return nil
 	}
 	first := r.selectReplica(folder, nil)
