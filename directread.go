@@ -40,9 +40,6 @@ func (s *session) readAtReplica(ctx context.Context, request *quirev1.ReadReques
 	}
 	s.gateway, s.turn.ticket = answer.Gateway, answer.Turn.Ticket
 	isStale := response.Snapshot < answer.EquivalentVersion
-	if answer.Turn.IsPending || isStale {
-		s.client.router.MarkBusyFolder(folder)
-	}
 	// An equivalent version above the snapshot stands for the fence of a restore.
 	if answer.Turn.IsPending || isStale && answer.EquivalentVersion > answer.Snapshot {
 		return nil, nil

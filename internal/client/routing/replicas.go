@@ -1,41 +1,10 @@
 package routing
 
-import (
-	"sync/atomic"
-	"time"
-
-	"github.com/cespare/xxhash/v2"
-)
-
-const (
-	busyFolderSlotCount = 1024
-	// busyFolderDuration is how long the reads of a busy folder go through gateways, which learn of its writes a round trip earlier.
-	busyFolderDuration = time.Second
-)
-
-// busyFolders is a direct-mapped set. An entry that is overwritten early only changes a route.
-type busyFolders [busyFolderSlotCount]atomic.Pointer[busyFolder]
-
-type busyFolder struct {
-	hash    uint64
-	endTime time.Time
-}
-
-// MarkBusyFolder takes a folder whose replica was behind, or whose turn was taken.
-func (r *Router) MarkBusyFolder(folder string) {
-	hash := xxhash.Sum64String(folder)
-	r.busyFolders[hash%busyFolderSlotCount].Store(&busyFolder{hash, time.Now().Add(busyFolderDuration)})
-}
-
-func (r *Router) isBusyFolder(folder string) bool {
-	hash := xxhash.Sum64String(folder)
-	entry := r.busyFolders[hash%busyFolderSlotCount].Load()
-	return entry != nil && entry.hash == hash && time.Now().Before(entry.endTime)
-}
+import "time"
 
 // PickReplica returns the replica for the first read of a transaction in folder, or nil if a gateway should serve that.
 func (r *Router) PickReplica(folder string) *Gateway {
-	if !r.list.Load().hasRemoteReads || r.isBusyFolder(folder) {
+	if !r.list.Load().hasRemoteReads {
 		return nil
 	}
 	first := r.selectReplica(folder, nil)

@@ -43,7 +43,6 @@ type Router struct {
 	locationRequests lifetime.Signal
 	trials           trialLimiter
 	reads            readCounter
-	busyFolders      busyFolders
 	policies         [callKindCount]hedge.Policy
 	// answerTime is when any node last answered a small call, since readSliceOrigin.
 	answerTime atomic.Int64
