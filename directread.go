@@ -59,7 +59,7 @@ func (s *session) readAtReplica(ctx context.Context, request *quirev1.ReadReques
 
 // resolveVersions implements freshness.SendFunc.
 func (c *Client) resolveVersions(ctx context.Context, request *quirev1.ResolveVersionsRequest) (*quirev1.ResolveVersionsResponse, *routing.Gateway, error) {
-	options := routing.Options{Gateway: c.router.PickTransactionGateway(nil, routing.KindSnapshot), Kind: routing.KindSnapshot, HedgesEarly: true}
+	options := routing.Options{Gateway: c.router.PickSnapshotGateway(), Kind: routing.KindSnapshot, HedgesEarly: true}
 	response, err := sendRequest(ctx, c, &options, api.ResolveVersions.Call, request)
 	return response, options.Gateway, err
 }

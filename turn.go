@@ -24,6 +24,8 @@ const (
 	congestedHoldFactor = 4
 	// A later turn is requested for twice the duration of the last attempt, plus turnHoldMargin.
 	turnHoldMargin = 20 * time.Millisecond
+	// minPollWait is the shortest wait of a repeated read, each of which calls the leader.
+	minPollWait = 500 * time.Millisecond
 	// maxTimeoutErrorMs bounds the excess of ReadRequest.TimeoutMs over the time that is left.
 	maxTimeoutErrorMs = 20
 )
@@ -88,7 +90,7 @@ func (s *session) readAtGateway(ctx context.Context, options *routing.Options, r
 			return response, nil
 		}
 		// At a fixed interval, the polls of a long queue would take the time in which the cluster could serve it.
-		options.Kind, options.HedgesEarly, options.ServerWait = routing.KindUnmeasured, false, min(2*time.Since(startTime), api.MaxTurnWait)
+		options.Kind, options.HedgesEarly, options.ServerWait = routing.KindUnmeasured, false, min(max(2*time.Since(startTime), minPollWait), api.MaxTurnWait)
 		request.TurnTicket, request.TurnWaitMs = response.TurnTicket, uint32(options.ServerWait.Milliseconds())
 	}
 }

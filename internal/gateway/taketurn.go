@@ -86,6 +86,7 @@ func (g *Gateway) takeFolderTurn(ctx context.Context, request *quirev1.TakeTurnR
 	turn := newFolderRequest(ctx, id, request.Name, request.HoldMs)
 	turn.IsRetry, turn.AwaitsWrites = true, true
 	// The range lease suffices after a failure.
-	grant, _ := g.waitForFolder(ctx, g.config.Sequencer.BeginFolderLease(turn), turn, timeout, false)
+	grant, _ := g.waitForRound(ctx, g.config.Sequencer.BeginFolderLease(turn))
+	grant, _ = g.waitForFolder(ctx, turn, grant, timeout)
 	return &quirev1.TakeTurnResponse{Ticket: turn.Id, IsPending: grant.State == lease.FolderWaiting}
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -57,8 +58,16 @@ func (g *Gateway) readInTurn(ctx context.Context, request *quirev1.ReadRequest) 
 	}
 	folder, isFirstCall := request.Lists[0].Prefix, request.TurnTicket == 0
 	id := lease.ID(request.TurnTicket)
+	endAdmission := func() {}
 	if isFirstCall {
 		id = lease.NewFolderID(g.scopeTurnID(ctx, folder, request.TurnId))
+		// The excess of an overload waits before it has a lease or a snapshot.
+		_, endWrite, err := g.AdmitWrite(ctx, folder)
+		if err != nil {
+			return nil, err
+		}
+		endAdmission = sync.OnceFunc(endWrite)
+		defer endAdmission()
 	}
 	turn := newFolderRequest(ctx, id, folder, request.TurnHoldMs)
 	reader := g.newTurnReader(ctx, request)
@@ -74,7 +83,13 @@ func (g *Gateway) readInTurn(ctx context.Context, request *quirev1.ReadRequest) 
 		reader.readEarly(ctx)
 	}
 	timeout := min(max(time.Duration(request.TurnWaitMs)*time.Millisecond, turnPollInterval), api.MaxTurnWait)
-	grant, err := g.waitForFolder(ctx, round, turn, timeout, isFirstCall)
+	grant, err := g.waitForRound(ctx, round)
+	if grant.State == lease.FolderWaiting {
+		endAdmission()
+	}
+	if err == nil && (!isFirstCall || grant.Position <= maxFirstReadPosition) {
+		grant, err = g.waitForFolder(ctx, turn, grant, timeout)
+	}
 	if grant.ExpectedVersion != 0 && !reader.readAtExpectedVersion(ctx, grant.ExpectedVersion) {
 		turn.AwaitsWrites, grant.State = true, lease.FolderWaiting
 		grant, err = g.config.Sequencer.AwaitFolderLease(ctx, turn, grant, timeout)
@@ -99,16 +114,16 @@ func (g *Gateway) readInTurn(ctx context.Context, request *quirev1.ReadRequest) 
 	return response, err
 }
 
-// waitForFolder returns the grant of round, after a wait of up to timeout in the folder's queue.
-func (g *Gateway) waitForFolder(ctx context.Context, round sequencer.ReadRound, turn *sequencerpb.FolderRequest, timeout time.Duration, skipsLongQueue bool) (sequencer.FolderGrant, error) {
-	timer := startStage(ctx, g.metrics.snapshotSeconds)
-	grant, err := round.WaitForGrant(ctx)
-	if timer.stop(); err != nil || grant.State == lease.FolderWaiting && skipsLongQueue && grant.Position > maxFirstReadPosition {
-		return grant, err
-	}
-	timer = startStage(ctx, g.metrics.turnSeconds)
+func (g *Gateway) waitForRound(ctx context.Context, round sequencer.ReadRound) (sequencer.FolderGrant, error) {
+	defer startStage(ctx, g.metrics.snapshotSeconds).stop()
+	return round.WaitForGrant(ctx)
+}
+
+// waitForFolder returns grant after a wait of up to timeout in the folder's queue.
+func (g *Gateway) waitForFolder(ctx context.Context, turn *sequencerpb.FolderRequest, grant sequencer.FolderGrant, timeout time.Duration) (sequencer.FolderGrant, error) {
+	timer := startStage(ctx, g.metrics.turnSeconds)
 	defer timer.stop()
-	grant, err = g.config.Sequencer.AwaitFolderLease(ctx, turn, grant, timeout)
+	grant, err := g.config.Sequencer.AwaitFolderLease(ctx, turn, grant, timeout)
 	g.Statistics.RecordTurnWait(turn.Folder, time.Since(timer.startedAt), grant.State != lease.FolderWaiting)
 	return grant, err
 }

@@ -127,6 +127,20 @@ func (r *Router) PickCommitGateway(current *Gateway, kind CallKind) *Gateway {
 	return r.bypassSlowGateway(preferred[sliceNumber%gatewayCount], kind, sliceNumber/gatewayCount)
 }
 
+// PickSnapshotGateway is PickTransactionGateway, unless a random other commit gateway is clearly faster. It is never nil.
+// Comparing only two keeps all clients from choosing the same one.
+func (r *Router) PickSnapshotGateway() *Gateway {
+	first, preferred := r.pickFirst(r.PickTransactionGateway(nil, KindSnapshot)), r.list.Load().preferred
+	if len(preferred) == 0 || first == r.getPrimary() {
+		return first
+	}
+	second, now := preferred[rand.IntN(len(preferred))], time.Now()
+	if second.IsUsable() && 5*second.latencies[KindSnapshot].GetEstimate(now) < 4*first.latencies[KindSnapshot].GetEstimate(now) {
+		return second
+	}
+	return first
+}
+
 // PickGroupGateway returns the same gateway for all commits of the write group with groupID.
 func (r *Router) PickGroupGateway(current *Gateway, groupID uint64) *Gateway {
 	if preferred := r.list.Load().preferred; len(preferred) > 0 {

@@ -54,7 +54,7 @@ class ObjectInfo(_message.Message):
     def __init__(self, key: _Optional[str] = ..., size: _Optional[int] = ..., sha256: _Optional[bytes] = ..., version: _Optional[int] = ..., content_type: _Optional[str] = ..., metadata: _Optional[_Mapping[str, str]] = ..., write_time_ms: _Optional[int] = ..., change_time_ms: _Optional[int] = ..., content_type_declared: _Optional[bool] = ...) -> None: ...
 
 class ReadRequest(_message.Message):
-    __slots__ = ("snapshot", "gets", "lists", "turn_hold_ms", "turn_ticket", "min_snapshot", "turn_retry", "timeout_ms", "turn_wait_ms", "turn_id", "ignores_restore", "read_only", "history_snapshot", "read_ticket")
+    __slots__ = ("snapshot", "gets", "lists", "turn_hold_ms", "turn_ticket", "min_snapshot", "turn_retry", "timeout_ms", "turn_wait_ms", "turn_id", "ignores_restore", "read_only", "history_snapshot", "read_ticket", "direct_min_version")
     SNAPSHOT_FIELD_NUMBER: _ClassVar[int]
     GETS_FIELD_NUMBER: _ClassVar[int]
     LISTS_FIELD_NUMBER: _ClassVar[int]
@@ -69,6 +69,7 @@ class ReadRequest(_message.Message):
     READ_ONLY_FIELD_NUMBER: _ClassVar[int]
     HISTORY_SNAPSHOT_FIELD_NUMBER: _ClassVar[int]
     READ_TICKET_FIELD_NUMBER: _ClassVar[int]
+    DIRECT_MIN_VERSION_FIELD_NUMBER: _ClassVar[int]
     snapshot: int
     gets: _containers.RepeatedCompositeFieldContainer[Get]
     lists: _containers.RepeatedCompositeFieldContainer[List]
@@ -83,7 +84,8 @@ class ReadRequest(_message.Message):
     read_only: bool
     history_snapshot: int
     read_ticket: bytes
-    def __init__(self, snapshot: _Optional[int] = ..., gets: _Optional[_Iterable[_Union[Get, _Mapping]]] = ..., lists: _Optional[_Iterable[_Union[List, _Mapping]]] = ..., turn_hold_ms: _Optional[int] = ..., turn_ticket: _Optional[int] = ..., min_snapshot: _Optional[int] = ..., turn_retry: _Optional[bool] = ..., timeout_ms: _Optional[int] = ..., turn_wait_ms: _Optional[int] = ..., turn_id: _Optional[int] = ..., ignores_restore: _Optional[bool] = ..., read_only: _Optional[bool] = ..., history_snapshot: _Optional[int] = ..., read_ticket: _Optional[bytes] = ...) -> None: ...
+    direct_min_version: int
+    def __init__(self, snapshot: _Optional[int] = ..., gets: _Optional[_Iterable[_Union[Get, _Mapping]]] = ..., lists: _Optional[_Iterable[_Union[List, _Mapping]]] = ..., turn_hold_ms: _Optional[int] = ..., turn_ticket: _Optional[int] = ..., min_snapshot: _Optional[int] = ..., turn_retry: _Optional[bool] = ..., timeout_ms: _Optional[int] = ..., turn_wait_ms: _Optional[int] = ..., turn_id: _Optional[int] = ..., ignores_restore: _Optional[bool] = ..., read_only: _Optional[bool] = ..., history_snapshot: _Optional[int] = ..., read_ticket: _Optional[bytes] = ..., direct_min_version: _Optional[int] = ...) -> None: ...
 
 class Get(_message.Message):
     __slots__ = ("key", "with_body")
