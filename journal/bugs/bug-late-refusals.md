@@ -17,3 +17,11 @@ another voter: the follower's replica would need a relayed log too, and Go clien
 **Cost.** With the default timeout, a Go call no longer outlasted an outage of 4 to 8 s; [that was undone](../failure-scenarios.md#outages-of-4-to-10-s).
 
 **Test.** `TestNodeWithoutALeaderRefusesEveryInterfaceInTime`.
+
+## A retry just before the fourth second
+
+The test later failed with refusals after 5.28 s. Bisection named the purge check of watches, which changes no timeout. A trace of the follower's calls showed the cause:
+calls that ended 3.95 s into the outage were not yet lasting, and their retries took the full 2 s, because only stopped log time shortened a call. The test had passed by the phase of its calls.
+
+The timeouts of calls now shorten a call too, so that it ends at 4 s or after 400 ms. That holds only until the sixth second, when every refusal is final anyway.
+Later calls have 2 s again, so the objection about slow links does not apply. The test passed 20 of 20 runs; `TestCallTimeoutEndsWhenTheOutageBecomesLasting` has the bounds.

@@ -170,7 +170,7 @@ func (t *leaderTracker) recordFailure(failed leadership) (waitReason string) {
 func CallLeader[Response any](ctx context.Context, client *Client, hasEffect bool, call func(context.Context, *transport.Peer) (Response, error)) (Response, error) {
 	tracker := client.leader
 	startTime := time.Now()
-	deadline := startTime.Add(min(max(lastingOutage-tracker.getStallDuration(), lastingCallTimeout), callTimeout))
+	deadline := startTime.Add(computeCallTimeout(tracker.getStallDuration(), tracker.outage.getTimeoutDuration(startTime)))
 	isUnknown := false
 	for {
 		leader := tracker.getLeadership()

@@ -10,9 +10,19 @@ import (
 const (
 	// lastingOutage is the age from which callers do not retry, which keeps a refusal within 5 s.
 	lastingOutage = 4 * time.Second
-	// lastingCallTimeout replaces callTimeout once log time has stood still for lastingOutage.
+	// lastingCallTimeout is the lower bound of computeCallTimeout.
 	lastingCallTimeout = 400 * time.Millisecond
 )
+
+// computeCallTimeout ends a call when the outage becomes lasting, so that a caller's last retry adds no full callTimeout.
+// timeoutDuration counts only until those retries have ended: short calls to a slow leader would prolong it indefinitely.
+func computeCallTimeout(stallDuration, timeoutDuration time.Duration) time.Duration {
+	outageDuration := stallDuration
+	if timeoutDuration < lastingOutage+callTimeout {
+		outageDuration = max(stallDuration, timeoutDuration)
+	}
+	return min(max(lastingOutage-outageDuration, lastingCallTimeout), callTimeout)
+}
 
 // outageDetector dates the loss of the leader. Log time shows it without any call. The timeouts of calls
 // also show it on a node that learns log time from other voters.
