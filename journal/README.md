@@ -796,3 +796,4 @@ A prefix gives the class: CI for an unreliable check, L for a loss, W for a wron
 - W204: [Exports, watches and statistics named purged keys](bugs/bug-W204-export-names-purged-keys.md)
 - [A new base latency repeated the collapse that had preceded it](bugs/bug-new-base-repeats-the-collapse.md)
 - [Callers that give up stop a hot folder](bugs/bug-abandoned-waiters-stop-a-folder.md)
+- [The delay of the index tests no longer made a node lag](bugs/bug-reply-delay-without-effect.md)

@@ -1,12 +1,15 @@
 package indextest
 
 import (
+	"bytes"
 	"context"
+	"fmt"
 	"net"
 	"sync/atomic"
 	"time"
 
 	"github.com/palisade-docs/quire/internal/node"
+	"github.com/palisade-docs/quire/internal/rpc/transport"
 	"github.com/palisade-docs/quire/internal/testing/scenario"
 	"github.com/palisade-docs/quire/internal/testing/testcluster"
 )
@@ -14,12 +17,13 @@ import (
 // simulatedCluster is a scenario.Cluster whose nodes can be made to lag.
 type simulatedCluster struct {
 	*scenario.Cluster
-	// replyDelays holds the delay of each read from a connection that the node has dialed.
+	// replyDelays holds the delay of each read from a connection that the node has dialed, or has accepted for LaneBundle.
 	replyDelays []atomic.Int64
 }
 
-// delayReplies makes the connections that a node dials subject to setReplyDelay.
+// delayReplies makes a node's connections subject to setReplyDelay.
 func (c *simulatedCluster) delayReplies(index int, config *node.Config) {
+	config.Listener = delayedListener{Listener: config.Listener, delay: &c.replyDelays[index]}
 	dial := config.Dial
 	config.Dial = func(ctx context.Context, address string) (net.Conn, error) {
 		connection, err := dial(ctx, address)
@@ -30,8 +34,8 @@ func (c *simulatedCluster) delayReplies(index int, config *node.Config) {
 	}
 }
 
-// setReplyDelay delays the replies to a node's own requests, and so its replica and its builder. The
-// node still answers queries at once.
+// setReplyDelay delays the replies to a node's own requests and the bundles that peers push to it, and so its
+// replica and its builder. The node still answers queries at once.
 func (c *simulatedCluster) setReplyDelay(index int, delay time.Duration) {
 	c.replyDelays[index].Store(int64(delay))
 }
@@ -46,6 +50,36 @@ func (c delayedConnection) Read(buffer []byte) (int, error) {
 	if err == nil {
 		time.Sleep(time.Duration(c.delay.Load()))
 	}
+	return byteCount, err
+}
+
+type delayedListener struct {
+	net.Listener
+	delay *atomic.Int64
+}
+
+func (l delayedListener) Accept() (net.Conn, error) {
+	connection, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return &acceptedConnection{delayedConnection: delayedConnection{Conn: connection, delay: l.delay}}, nil
+}
+
+// acceptedConnection delays its reads after an upgrade request for LaneBundle, which carries batches and feed frames.
+type acceptedConnection struct {
+	delayedConnection
+	isBundleLane atomic.Bool
+}
+
+var bundleLaneHeader = fmt.Appendf(nil, "\r\nQuire-Lane: %d\r\n", transport.LaneBundle)
+
+func (c *acceptedConnection) Read(buffer []byte) (int, error) {
+	if c.isBundleLane.Load() {
+		return c.delayedConnection.Read(buffer)
+	}
+	byteCount, err := c.Conn.Read(buffer)
+	c.isBundleLane.Store(bytes.Contains(buffer[:byteCount], bundleLaneHeader))
 	return byteCount, err
 }
 
