@@ -31,6 +31,7 @@ func TestEveryNewRequestFieldHasACompatibilityDecision(t *testing.T) {
 		"quire.v1.ReadRequest.read_ticket":                 "no node issues a ticket before the finalization",
 		"quire.v1.ReadRequest.direct_min_version":          "no node sets allows_direct_reads before the finalization",
 		"quire.v1.ResolveVersionsRequest.turns":            "no node sets allows_direct_reads before the finalization",
+		"quire.v1.ReadDependency.witness":                  "the Go client sends it only after a read ticket, which no node issues before the finalization",
 		"quire.v1.WatchRequest.read_ticket":                "no node issues a ticket before the finalization",
 	}
 	if actual, expected := listNewRequestFields(), slices.Sorted(maps.Keys(decisions)); !slices.Equal(actual, expected) {

@@ -108,8 +108,8 @@ func TestCommitCostsStayBounded(t *testing.T) {
 		"separate roles": {
 			slices.Concat(slices.Repeat([]string{placement.RoleVoter}, 5), slices.Repeat([]string{placement.RoleGateway}, 4), slices.Repeat([]string{placement.RoleStorage}, 9)),
 			2, map[string]float64{
-				"messages": 26, "bytes": 32_000, "syncs": 4.6, readMethod: 2.4, "sequencer.AwaitFolder": 0.15, "sequencer.AwaitRecord": 0.15, "sequencer.ReadPosition": 1.4, "consensus.Raft.v1": 4.8,
-				"allocations": 1120, "feed.Frame bytes": 5000, "blob.Push bytes": 4600, "feed.Subscribe bytes": 150,
+				"messages": 26, "bytes": 27_000, "syncs": 4.6, readMethod: 2.4, "sequencer.AwaitFolder": 0.15, "sequencer.AwaitRecord": 0.15, "sequencer.ReadPosition": 1.1, "consensus.Raft.v1": 4.8,
+				"allocations": 1050, "feed.Frame bytes": 5000, "blob.Push bytes": 4600, "feed.Subscribe bytes": 150,
 				"log bytes": 17_500, "journal bytes": 3200,
 				"statistics.Report": 0.045, "feed.Fetch": 0.02,
 			},
