@@ -144,6 +144,7 @@ Figures and names of tests here are history, taken at the commit that added them
 - [Index tuning: CPU per commit and partition churn](index-tuning.md)
 - [What indexes cost a commit in a fleet](index-cost-in-a-fleet.md)
 - [Replaced index pages and the memory limit](index-memory-pressure.md)
+- [What grows before a billion objects](billion-on-one-machine.md)
 - [Paging the indexes](index-paging.md)
 - [Spreading a large tenant's index, and disks of unequal size](index-spreading.md)
 - [The path index: a copy-on-write tree of slotted pages](path-index.md)

@@ -20,7 +20,7 @@ Leaves, redo logs, content tables and the document tables of segments share one 
 
 ## The limit: two wrong guesses
 
-One node of 512 MiB with all roles loaded 3.5 to 5 million small objects at about 50,000/s. Each row is one run, on a machine with a load average near 35.
+One node of 512 MiB with all roles loaded objects of 32 bytes until it had indexed about 2.5 million. Each row is one run, on a machine with a load average near 35.
 
 | Limit of the cache | Peak resident, MiB | Note |
 |---|---|---|
@@ -44,7 +44,7 @@ One node restarted with 3.57 million objects in four partitions, whose indexes t
 | Before, 512 MiB | 487 | `index_unavailable` | 114, 49 | `index_unavailable` |
 
 The last column showed another defect: the parts of one search waited behind each other for the node's search memory, and timed out after 1 s at every attempt.
-A coordinator now calls the refused parts of a builder again, one at a time, if that builder has answered another part. The table precedes that change. 12 million objects were not run.
+A coordinator now calls the refused parts of a builder again, one at a time, if that builder has answered another part. The table precedes that change. After it, `a*` found 1.7 million of 2 million objects at 512 MiB in 3.2 and 2.3 s. 12 million objects were not run.
 
 **Cost without paging.** Each leaf has one more indirection. `BenchmarkPeakSearch`, three simultaneous pairs with equal checksums, in ms:
 

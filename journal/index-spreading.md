@@ -6,7 +6,7 @@
 
 - **Three builders tokenized 4.7 to 5.2 million bodies each, and the mean share was 214,000.** All builders together tokenized 88 million for 61 million objects.
   The largest tenant arrives at 79,000 objects/s. A split halved a partition, often only cut small tenants off its end, and moved one part. The next had to wait for the handover.
-- **91 builders met a gap in the journals.** A successor replays from its predecessor's files, while the load moves stripes faster than their journals are copied. Each waited 10 s, and then scanned.
+- **Builders met a gap in the journals 91 times.** A successor replays from its predecessor's files, while the load moves stripes faster than their journals are copied. Each waited 10 s, and then scanned.
 - Successors and standbys copied 62 GB of index files.
 - **Under `peak`, 15 builders spent 93 to 126 s of 150 in searches, and the median one about 1.** They had the parts of the largest tenant. Placement knew only object counts.
 
@@ -27,7 +27,7 @@ With small objects, such parts are built from the store. A successor copies all 
 
 ## Results
 
-Loads of 10 to 31 s on twelve processes, at load averages of 42 to 64. The predecessor tokenizes until its successors are current, which is much of so short a load.
+Loads of 10 to 31 s on twelve processes, at load averages of 42 to 86. The predecessor tokenizes until its successors are current, which is much of so short a load.
 
 | | Nodes that tokenized | The busiest, thousands | Last partition ready, s after the load |
 |---|---|---|---|

@@ -1,8 +1,10 @@
 package builder
 
 import (
+	"context"
 	"fmt"
 	"log/slog"
+	"runtime"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -16,6 +18,7 @@ import (
 	"github.com/palisade-docs/quire/internal/cluster/topology/topologypb"
 	"github.com/palisade-docs/quire/internal/index/bindings"
 	"github.com/palisade-docs/quire/internal/index/builder/contenttable"
+	"github.com/palisade-docs/quire/internal/index/paging"
 )
 
 // newIdleLineage returns a lineage without tasks, whose node has 8 MiB of memory.
@@ -56,6 +59,37 @@ func TestSweepBaseReleasesReplacedPages(t *testing.T) {
 		l.sweepIfDue(&base)
 		if unbound, bound := l.tracker.FindDocument(contenttable.ContentID{1}), l.tracker.FindDocument(contenttable.ContentID{2}); unbound != 0 || bound != 2 {
 			t.Errorf("the sweep left the documents %d and %d, expected 0 and 2", unbound, bound)
+		}
+	})
+}
+
+func TestOverheadOfTooManyPagesStopsARebuildFirst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		current := newIdleLineage()
+		p, h := current.partition, current.host
+		h.openMemoryBudgets()
+		replacement := newLineage(p, nil)
+		p.logger = slog.New(slog.DiscardHandler)
+		p.setLineages(current, replacement)
+		var pages []*paging.Page
+		for _, test := range []struct {
+			overheadBytes                 int64
+			canAdvance, canRebuildAdvance bool
+		}{{2 << 20, true, true}, {3 << 20, true, false}, {5 << 20, false, false}} {
+			for h.pages.GetStatistics().OverheadBytes < test.overheadBytes {
+				pages = append(pages, h.pages.NewPage(make([]byte, 16)))
+			}
+			for l, expected := range map[*lineage]bool{current: test.canAdvance, replacement: test.canRebuildAdvance} {
+				ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+				if err := l.waitForPageMemory(ctx); (err == nil) != expected {
+					t.Errorf("%+v: the wait of the current (%t) lineage returned %v", test, l == current, err)
+				}
+				cancel()
+			}
+		}
+		runtime.KeepAlive(pages)
+		if err := current.waitForPageMemory(t.Context()); err != nil {
+			t.Errorf("the wait returned %v after the pages had become garbage", err)
 		}
 	})
 }
