@@ -14,10 +14,13 @@ a gateway was paused, or the leader was paused or killed.
 |---|---|---|
 | Nine nodes with roles, 80 s | 18,590 | 0 |
 | The same on a later commit, 120 s, also checking each `already_exists` | 41,747 | 0 |
+| Four more of those, 150 to 200 s | 155,982 | 0 |
 | Three nodes, 70 s, with that check | 25,427 | 0 |
 | Three nodes: from 0.6.0 to this build, back, forward, `finalize-upgrade`, then faults | 30,812 | 0 |
 | The same with nine nodes | 31,142 | 0 |
 | Control: the defect `trust_absence_at_old_version`, 40 s | 29,844 | 53 |
+
+In the run of 120 s, one storage process had exited by the end. No log had a panic or an error line, and its exit code was not kept. The four further runs did not repeat that.
 
 The record checker of 0.6.0 found nothing in 10,734 commits across six runs of `cluster recover`, two of which dropped commits. With roles, purges and restores
 it reported two rules in 33,220 commits. One was the refusal of a batched revert. The other was 283 refusals of old reads, and the five that it printed name a purge.
