@@ -55,7 +55,7 @@ Unless stated, these are single runs of 6 to 50 s of `quire-bench run` with the 
 | `--mix peak --rate 5000` | Met | Index lag p99 279 ms, no refusals. Search p99: prefix 9 ms, path 12 ms, text 44 ms |
 | Text indexing against bleve | Met | See [Text search](../docs/text-search.md#speed) |
 | `quire index drop` at 5,000/s, p99 ≤ 1.5x (0.1.0) | Time met, p99 missed | 2 million objects rebuilt in 44 s. p99 23 ms against 10.5 ms, from the two seconds after the drop |
-| [Repair](../docs/benchmark.md#failures): commit p99 ≤ 1.5x | Met | In three runs, the median per-second p99 was 24, 16 and 18 ms during the repair, against 18, 18 and 21 ms before it. Full redundancy took 20 s in two runs, and over 28 s in one (*) |
+| [Repair](../docs/benchmark.md#on-one-machine): commit p99 ≤ 1.5x | Met | In three runs, the median per-second p99 was 24, 16 and 18 ms during the repair, against 18, 18 and 21 ms before it. Full redundancy took 20 s in two runs, and over 28 s in one (*) |
 | `quire mv -r` of 10,000 files at 20,000/s, 1 million objects, a shared machine | | Three moves took 42 to 47 ms. In those seconds the other commits had a p99 of 13 to 26 ms, against a median of 11 ms |
 
 The indexes of 2 million objects take about 450 MB of memory and 2.4 GB of disk on their builders. A node's caches scale with
