@@ -17,7 +17,7 @@ second attempt, and the folder of `quire-bench run --scenario hot-folder` reache
 | Turns on the leader, which sees every snapshot and record | Not built. It adds work per commit to the node that limits the cluster, and a record cannot leave its batch there |
 | Ask the destination's gateway before the bundle write | Not built. It adds a sequential round trip to every commit |
 | Wound-wait by snapshot age | Not built. A writer is almost always older than the readers that it meets, so it would abort them as before |
-| A turn with the first listing, and writers that register at the folder's home beside the bundle write | Chosen; [the architecture](../docs/architecture.md#hot-folders) has the rules |
+| A turn with the first listing, and writers that register at the folder's home beside the bundle write | Chosen; [the architecture](../docs/commit.md#contention) has the rules |
 
 Queueing at the first read had been rejected because it serializes transactions that only read a shared folder. That is now
 detected: four holders in a row that write nothing there switch the turns off, and a conflict of a writer switches them on.

@@ -31,7 +31,7 @@ as they were in release 0.5.0. The code has the current values.
 ## A commit
 
 1. The gateway resolves moves and copies at the snapshot, and adds their sources and destinations to the read set.
-   If the replicas are other nodes, it takes the sources from descriptors that a replica sealed in the transaction's [turn](../docs/architecture.md#hot-folders), and
+   If the replicas are other nodes, it takes the sources from descriptors that a replica sealed in the transaction's [turn](../docs/commit.md#contention), and
    checks during step 3 that the destinations are absent.
 2. It stores new bodies as chunks. A body stays inline if it has at most 64 bytes, or at most 32 KiB when the
    transaction also read its key (a manifest), up to 256 KiB per transaction.
@@ -167,7 +167,7 @@ commits or syncs take 25% longer than they do without it.
 | `request_bytes` | Calls, at 16 KiB or more each | A quarter of the memory, from 64 MiB to 4 GiB |
 | `transfer_bytes` | Bodies of `/v1/objects` and `/v1/uploads` | A tenth, within the same bounds: about 20 large downloads per flow and GiB |
 | `search_bytes` | Text queries, at 67 to 256 bytes per object in scope | A quarter; half of that for one query |
-| `turn_call_bytes` | Calls that wait for a [turn](../docs/architecture.md#hot-folders) | An eighth; further ones run without one |
+| `turn_call_bytes` | Calls that wait for a [turn](../docs/commit.md#contention) | An eighth; further ones run without one |
 | `request_slots`, `remote_read_slots`, `turn_slots`, `lease_slots` | Recent reads, commits, turns and lease changes | Fixed; 64 turns for each processor |
 | `commit_operations` | Reads and writes of commits | 131,072 |
 | `large_page_slots`, `codec_slots` | Large listings; large or compressed messages | Half of the processors per flow |

@@ -28,8 +28,7 @@ type State struct {
 	CatchingUpNodes []NodeID
 	// LeaderID is the last leader that answered a heartbeat, or 0. It is a hint for routing too.
 	LeaderID NodeID
-	// PrimaryID is the commit gateway that should get all transactions, and is the home of all folders that it
-	// holds. It is 0 while they should be spread. It is a hint for routing too.
+	// PrimaryID is the commit gateway that should get all transactions, or 0. It is a hint for routing.
 	PrimaryID NodeID
 	// FullNodes has the members whose disks are short of space, as the leader last heard.
 	FullNodes map[NodeID]disk.SpaceLevel
