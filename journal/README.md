@@ -8,7 +8,7 @@ Figures and names of tests here are history, taken at the commit that added them
 |---|---|
 | Why Quire has this design | [Research](research.md), [baseline](baseline.md), [limits that no fix removes](inherent-limits.md) |
 | What bounds its speed | [Where the time goes](where-the-time-goes.md), [roofline](roofline.md), [peers](peers.md), [59 machines](slow-hops.md), [300 machines](full-cluster.md) |
-| How it handles contention and overload | [Hot folders](hot-folders.md), [range leases](range-leases.md), [congestion collapse](congestion-collapse.md) |
+| How it handles contention and overload | [Folder leases](folder-leases.md), [range leases](range-leases.md), [congestion collapse](congestion-collapse.md) |
 | How it survives old and lost disks | [Voter recovery](voter-recovery.md), [old configurations](old-configurations.md), [lost voters](lost-voters.md) |
 | Why a search equals a scan | [Index builder](index-builder.md), [search queries](search-queries.md) |
 | How it is checked | [History checker](history-checker.md), [promise check](promise-check.md), [upgrade check](upgrade-check.md) |
@@ -65,6 +65,8 @@ Figures and names of tests here are history, taken at the commit that added them
 - [When a hot tenant saturates its replicas](hot-replicas.md)
 - [One client's latency](commit-latency.md)
 - [The third sync](deferred-syncs.md)
+- [Folder leases at the leader](folder-leases.md)
+- [Absence at any replica](absence-checks.md)
 - [One queue of range leases at the leader](range-leases.md)
 - [Hot folders: a turn before the first snapshot](hot-folders.md)
 - [Overload and hot folders](overload.md)

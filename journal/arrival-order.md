@@ -1,5 +1,7 @@
 # Writers are ordered at the leader
 
+Homes, their turns and registrations have since been replaced by [folder leases](folder-leases.md).
+
 **Problem.** On [59 machines](medium-cluster.md) a hop took 10 ms, and transactions failed at only 3,000/s. The cause was no machine, but single folders. A hot folder gets
 10 transactions and 10 inbound moves a second, and they ran one after another. An inbound move waited at the folder's home until the holder's commit was applied, and
 the next holder waited until the move was applied. That cycle has about 9 round trips, so the folder is saturated once a round trip takes 11 ms. The waiting move also

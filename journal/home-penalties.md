@@ -1,5 +1,7 @@
 # Homes move off congested nodes
 
+Homes, their turns and registrations have since been replaced by [folder leases](folder-leases.md).
+
 **Problem.** On [59 machines](slow-hops.md), five saturated storage nodes failed transactions while the median one was half idle. About half of a node's work is for the
 folders whose home it is, and either other replica could do that. [Slow marks](slow-nodes.md) do not help: they ignore a node's own load on purpose, since moving all of it would overload the next.
 

@@ -1,5 +1,7 @@
 # The folder transaction on separate machines: turns at a replica
 
+Homes, their turns and registrations have since been replaced by [folder leases](folder-leases.md).
+
 "Small" is three 8-core machines with 2 million objects. "Medium" is 5 voters and 6 gateways with 8 cores and 48 storage nodes with 2,
 with 12 million. R, the idle round trip, was 1.5 to 3 ms. Unless stated, a figure is one run of 6 to 20 s. Runs of one build differ
 by a factor of two in p99, so only counts and repeated pairs decided anything.

@@ -1,5 +1,7 @@
 # Hot folders: a turn before the first snapshot
 
+Homes, their turns and registrations have since been replaced by [folder leases](folder-leases.md).
+
 Turns, batch intervals and the choice of gateway have since [changed](home-replica.md).
 
 **Problem.** A folder transaction aborts if anything is written into its folder between its snapshot and its record. The

@@ -1,5 +1,7 @@
 # Snapshots beside the read
 
+Homes, their turns and registrations have since been replaced by [folder leases](folder-leases.md).
+
 **Problem.** Since [every attempt is fresh](bugs/bug-W10-stale-attempt.md), the home of a folder ran a read round for it. With many homes
 a round has one caller: six messages to voters, and a reply that summarizes all commits since that node's last round. On 24 storage
 nodes at 4,000/s, rounds were 5.1 of 16.9 server messages per commit, and a third of the leader's bytes.

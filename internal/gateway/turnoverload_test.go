@@ -11,7 +11,6 @@ import (
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/rpc/api"
 	"github.com/palisade-docs/quire/internal/rpc/transport"
-	"github.com/palisade-docs/quire/internal/testing/knownissue"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
@@ -51,8 +50,7 @@ func tryRawTransaction(ctx context.Context, peer *transport.Peer, folder string)
 	return response.GetOutcome().GetCommitted()
 }
 
-func TestKnownIssueAbandonedWaitersStopAHotFolder(t *testing.T) {
-	knownissue.ExpectFailure(t, "transactions after the burst committed")
+func TestAbandonedWaitersStopNoHotFolder(t *testing.T) {
 	runWithSeparateRoles(t, func(f *separatedFixture) {
 		// The folder can commit about twice as often.
 		const arrivalInterval, callerTimeout, burstCount, arrivalCount = 50 * time.Millisecond, 250 * time.Millisecond, 30, 100
