@@ -12,7 +12,7 @@ import (
 	"github.com/palisade-docs/quire/internal/base/lifetime"
 	"github.com/palisade-docs/quire/internal/client/freshness"
 	"github.com/palisade-docs/quire/internal/client/routing"
-	"github.com/palisade-docs/quire/internal/rpc/admission"
+	"github.com/palisade-docs/quire/internal/client/transaction"
 	"github.com/palisade-docs/quire/internal/rpc/api"
 	"github.com/palisade-docs/quire/internal/rpc/auth"
 	"github.com/palisade-docs/quire/internal/rpc/pacing"
@@ -62,8 +62,7 @@ type Client struct {
 	ignoresRestores    atomic.Bool
 	snapshots          *freshness.Resolver
 	versions           versionTracker
-	transactions       *admission.Controller
-	activity           transactionActivity
+	transactions       *transaction.Limiter
 	renewalSlots       chan struct{}
 	unresolved         unresolvedCommits
 	// recoveryGateway is the last gateway whose recovery plan had no obstacle, or nil.
@@ -112,10 +111,9 @@ func newClient(config Config) (*Client, error) {
 		pinDelay:     cmp.Or(config.PinDelay, defaultPinDelay),
 		pool:         transport.NewPool(poolConfig),
 		tasks:        lifetime.NewGroup(),
-		transactions: admission.NewController("transactions of this client", initialTransactionLimit, 0),
+		transactions: transaction.NewLimiter(),
 		renewalSlots: make(chan struct{}, renewalSlotCount),
 	}
-	client.transactions.RecoverWithoutSamples(client.activity.isUnloaded)
 	client.source, client.snapshots = client, freshness.NewResolver(client.tasks, client.resolveVersions)
 	client.router = routing.NewRouter(client.pool, client.tasks, config.Endpoints, client.timeout)
 	client.router.SetLineage(config.Lineage)
@@ -161,7 +159,7 @@ func (c *Client) openSession(context.Context) (*session, error) {
 func sendRequest[Request, Response any](ctx context.Context, client *Client, options *routing.Options, send routing.SendFunc[Request, Response], request *Request) (*Response, error) {
 	startTime := time.Now()
 	response, err := routing.Call(ctx, client.router, options, send, request)
-	client.recordLoad(ctx, options, startTime, response, err)
+	client.transactions.RecordCall(ctx, options, startTime, response, err)
 	if err == nil {
 		return response, nil
 	}

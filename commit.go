@@ -8,6 +8,7 @@ import (
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/client/routing"
+	"github.com/palisade-docs/quire/internal/client/transaction"
 	"github.com/palisade-docs/quire/internal/rpc/api"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
@@ -67,7 +68,7 @@ func (t *Tx) prepareRequest(ctx context.Context) error {
 	}
 	// Only a cluster that has finalized release 0.7.0 issues read tickets.
 	request := &quirev1.CommitRequest{Reads: t.reads.buildDependencies(t.session.readTicket != nil), Writes: t.buildWriteMessages()}
-	request.DescribesLease, request.TurnHoldMs = t.canRetry, uint32(defaultTurnHold.Milliseconds())
+	request.DescribesLease, request.TurnHoldMs = t.canRetry, uint32(transaction.DefaultTurnHold.Milliseconds())
 	request.HeldLease = t.heldLease
 	request.IgnoresRestore = t.session.client.ignoresRestores.Load()
 	request.DependsOnVersioning = api.HasVersioningDependency(ctx)
@@ -159,7 +160,7 @@ func (t *Tx) sendRequest(ctx context.Context) error {
 	}
 	t.session.client.versions.advanceRecentVersion(max(response.NextSnapshot, response.Outcome.GetVersion()))
 	t.session.gateway = options.Gateway
-	if needsResend(response) {
+	if transaction.NeedsResend(response) {
 		// Another copy of the request may still commit.
 		t.decision, t.hasUnknownEffect = response, t.hasUnknownEffect || options.HasUnknownEffect
 	} else {

@@ -19,7 +19,7 @@ func (s *idSequence) getID() string {
 	return keyspace.FormatIdempotencyID([16]byte(s.keyDigest[:]), s.number)
 }
 
-func (t *transaction) runIdempotently(ctx context.Context, key string) (Result, error) {
+func (t *transactCall) runIdempotently(ctx context.Context, key string) (Result, error) {
 	if key == "" {
 		return Result{}, newError(CodeInvalidArgument, "idempotency key is empty")
 	}
@@ -49,7 +49,7 @@ func (t *transaction) runIdempotently(ctx context.Context, key string) (Result, 
 
 // skipAbortedIDs advances to the first id that is committed or has no decision, and returns its
 // outcome, which is zero without a decision.
-func (t *transaction) skipAbortedIDs(ctx context.Context) (Outcome, error) {
+func (t *transactCall) skipAbortedIDs(ctx context.Context) (Outcome, error) {
 	for ; ; t.ids.number++ {
 		outcome, err := t.client.GetOutcome(ctx, t.ids.getID())
 		for isOverloadError(err) && t.waitAfterOverload(ctx, err) {
@@ -66,7 +66,7 @@ func (t *transaction) skipAbortedIDs(ctx context.Context) (Outcome, error) {
 
 // resolveCurrentID returns the committed outcome of the key, or else an abort after which no request
 // of an earlier call can commit.
-func (t *transaction) resolveCurrentID(ctx context.Context) (Outcome, error) {
+func (t *transactCall) resolveCurrentID(ctx context.Context) (Outcome, error) {
 	outcome, err := t.skipAbortedIDs(ctx)
 	if err != nil || outcome.Committed {
 		return outcome, err
@@ -78,6 +78,6 @@ func (t *transaction) resolveCurrentID(ctx context.Context) (Outcome, error) {
 	return t.client.ResolveOutcome(ctx, t.ids.getID(), fresh.version)
 }
 
-func (t *transaction) buildEarlierResult(outcome Outcome) Result {
-	return Result{ID: outcome.ID, Version: outcome.Version, Attempts: t.attemptCount}
+func (t *transactCall) buildEarlierResult(outcome Outcome) Result {
+	return Result{ID: outcome.ID, Version: outcome.Version, Attempts: t.retries.AttemptCount}
 }

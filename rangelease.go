@@ -16,47 +16,10 @@ import (
 // hangs, or that waits for a write into its own lease, delays the other writers no longer.
 const renewalFactor = 4
 
-// conflict describes an attempt of Transact that has lost one.
-type conflict struct {
-	// lease is CommitResponse.Lease.
-	lease []byte
-	// folder is set if the conflict lies in the folder whose turn the attempt had asked for.
-	folder string
-	// workDuration is the time of the function and of the transfer.
-	workDuration, functionDuration time.Duration
-	// hadTurn reports that the attempt asked for a turn, and has no recursive write.
-	hadTurn bool
-	// isLikelyAgain reports that an immediate retry would probably lose too.
-	isLikelyAgain bool
-}
-
-func describeConflict(tx *Tx, functionDuration time.Duration) *conflict {
-	contention, listedFolder := tx.decision.GetContention(), tx.session.turn.listedFolder
-	lost := &conflict{lease: tx.decision.GetLease(), workDuration: functionDuration + tx.transferTime}
-	lost.functionDuration, lost.hadTurn = functionDuration, listedFolder != nil && len(tx.listRecursiveSources()) == 0
-	lost.isLikelyAgain = contention.GetHasQueue() || lost.workDuration >= defaultTurnHold || len(tx.listRecursiveSources()) > 0
-	// The response to a resent commit names no contention.
-	if listedFolder != nil && (contention == nil || contention.Name == *listedFolder) {
-		lost.folder, lost.isLikelyAgain = *listedFolder, true
-	}
-	return lost
-}
-
-// needsOnlyTurn reports that a fast function has lost in the folder of its turn, or after congestion had ended that turn.
-func (c *conflict) needsOnlyTurn(attemptDuration time.Duration) bool {
-	return c != nil && c.hadTurn && c.functionDuration < min(attemptDuration/2, defaultTurnHold) && (c.folder != "" || attemptDuration > defaultTurnHold)
-}
-
 // takeLease queues the next attempt behind the other writers of what the last one read and wrote, and
 // reports whether it got a lease. Leases are advisory, so a failure is no error.
-func (t *transaction) takeLease(ctx context.Context) bool {
-	if t.conflict == nil || len(t.conflict.lease) == 0 {
-		return false
-	}
-	// A conflict under an earlier lease shows that the renewals were too late for its term.
-	term := max(2*t.conflict.workDuration, 2*time.Duration(t.lease.GetHoldMs())*time.Millisecond, orderinglease.DefaultTerm)
-	t.lease = &quirev1.TakeTurnRequest{Name: t.conflict.folder, Lease: t.conflict.lease, HoldMs: uint32(min(term, orderinglease.MaxTerm).Milliseconds())}
-	response, gateway, err := t.client.waitForLease(ctx, t.gateway, t.lease)
+func (t *transactCall) takeLease(ctx context.Context) bool {
+	response, gateway, err := t.client.waitForLease(ctx, t.gateway, t.retries.Lease)
 	if err == nil {
 		t.gateway, t.turnTicket, t.nextSnapshot = gateway, response.Ticket, response.Snapshot
 	}

@@ -85,13 +85,13 @@ func (c *Client) revertKeys(ctx context.Context, copied write, version Version, 
 
 func (c *Client) commitRevert(ctx context.Context, copied write) (*quirev1.CommitResponse, error) {
 	var lastAttempt *Tx
-	run := &transaction{client: c, function: func(tx *Tx) error {
+	run := &transactCall{client: c, function: func(tx *Tx) error {
 		lastAttempt = tx
 		tx.addWrite(copied)
 		return nil
 	}}
 	if _, hasDeadline := ctx.Deadline(); !hasDeadline {
-		run.retryTimeout = c.timeout
+		run.retries.Timeout = c.timeout
 	}
 	if _, err := c.runTransaction(ctx, run, nil); err != nil {
 		return nil, err

@@ -86,7 +86,7 @@ func (c *Client) CopyPrefix(ctx context.Context, from, to string, options ...Tra
 // commitWrite depends on the keys that it writes. A request that arrives after the call has timed out
 // then conflicts with a newer write instead of undoing it. Only a running call retries.
 func (c *Client) commitWrite(ctx context.Context, only write) (Result, error) {
-	run := &transaction{client: c, function: func(tx *Tx) error {
+	run := &transactCall{client: c, function: func(tx *Tx) error {
 		tx.dependsOnWrites = true
 		tx.addWrite(only)
 		return nil
@@ -96,7 +96,7 @@ func (c *Client) commitWrite(ctx context.Context, only write) (Result, error) {
 		return c.runQueuedWrite(ctx, run, only)
 	}
 	if _, hasDeadline := ctx.Deadline(); only.isRecursive && !hasDeadline {
-		run.retryTimeout = c.timeout
+		run.retries.Timeout = c.timeout
 	}
 	return c.runTransaction(ctx, run, nil)
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/palisade-docs/quire/internal/base/object"
 	"github.com/palisade-docs/quire/internal/client/routing"
+	"github.com/palisade-docs/quire/internal/client/transaction"
 	orderinglease "github.com/palisade-docs/quire/internal/ordering/lease"
 	"github.com/palisade-docs/quire/internal/rpc/api"
 	"github.com/palisade-docs/quire/internal/rpc/transport"
@@ -17,9 +18,6 @@ import (
 )
 
 const (
-	// defaultTurnHold is how long the turn of a first attempt can delay other transactions. It includes
-	// the commit, which takes over 100 ms in an overloaded cluster.
-	defaultTurnHold = 350 * time.Millisecond
 	// A turn lasts at least congestedHoldFactor recent commits, since its expiry would add aborts to a congestion.
 	congestedHoldFactor = 4
 	// A later turn is requested for twice the duration of the last attempt, plus turnHoldMargin.
@@ -47,7 +45,7 @@ type sessionTurn struct {
 // sendReadInTurn sends request. The first read of an attempt of Transact takes the turn of a folder that it lists whole.
 func (s *session) sendReadInTurn(ctx context.Context, options *routing.Options, request *quirev1.ReadRequest) (*quirev1.ReadResponse, error) {
 	if s.isAdmitted {
-		defer s.client.activity.addActiveCount(1)()
+		defer s.client.transactions.AddActiveCount(1)()
 	}
 	if s.turn.holdMs == 0 || s.version != 0 || len(request.Lists) == 0 || !isWholeListing(request.Lists[0]) {
 		if request.ReadOnly {
@@ -135,8 +133,8 @@ func isWholeListing(list *quirev1.List) bool {
 	return !list.Recursive && list.Limit == maxPageItemCount && string(list.Start) <= list.Prefix
 }
 
-func (t *transaction) computeHoldMs() uint32 {
-	return uint32(min(max(2*t.attemptDuration+turnHoldMargin, defaultTurnHold, congestedHoldFactor*t.client.turnCommitDuration.GetMean()), orderinglease.MaxFolderTerm).Milliseconds())
+func (t *transactCall) computeHoldMs() uint32 {
+	return uint32(min(max(2*t.retries.Previous.Duration+turnHoldMargin, transaction.DefaultTurnHold, congestedHoldFactor*t.client.turnCommitDuration.GetMean()), orderinglease.MaxFolderTerm).Milliseconds())
 }
 
 // endTurn lets the next transaction begin without waiting for the turn's timeout.

@@ -3,6 +3,7 @@ package quire
 import (
 	"context"
 
+	"github.com/palisade-docs/quire/internal/client/transaction"
 	orderinglease "github.com/palisade-docs/quire/internal/ordering/lease"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
@@ -15,7 +16,7 @@ import (
 // repeats the request, with a newer guard. See journal/bugs/bug-late-transaction.md.
 func (t *Tx) sendUntilDecided(ctx context.Context) error {
 	err := t.sendRequest(ctx)
-	for err == nil && needsResend(t.decision) {
+	for err == nil && transaction.NeedsResend(t.decision) {
 		previous, response := t.request, t.decision
 		if t.decision = nil; t.transferTime >= slowCommitDuration {
 			t.uploadsAllBodies = true
@@ -37,8 +38,4 @@ func (t *Tx) sendUntilDecided(ctx context.Context) error {
 		stopRenewals()
 	}
 	return err
-}
-
-func needsResend(response *quirev1.CommitResponse) bool {
-	return response.HasNewerWrite || response.TurnPending
 }

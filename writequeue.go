@@ -21,7 +21,7 @@ type writeQueues struct {
 
 // runQueuedWrite commits run, whose one write is blind, after this client's earlier writes of the same key.
 // Those that wait together commit as one write group, since they would otherwise conflict with each other.
-func (c *Client) runQueuedWrite(ctx context.Context, run *transaction, only write) (result Result, err error) {
+func (c *Client) runQueuedWrite(ctx context.Context, run *transactCall, only write) (result Result, err error) {
 	if c.versions.getRecentVersion() == 0 {
 		// An empty transaction takes the snapshot outside the queue, so that an outage fails all callers concurrently.
 		if _, err := c.Transact(ctx, func(*Tx) error { return c.validateWrite(only) }); err != nil {
@@ -62,7 +62,7 @@ func (c *Client) runQueuedWrite(ctx context.Context, run *transaction, only writ
 }
 
 // commitInGroup makes one attempt of run as a member of the group of invitation.
-func (c *Client) commitInGroup(ctx context.Context, run *transaction, invitation latewrite.Invitation) (Result, error) {
+func (c *Client) commitInGroup(ctx context.Context, run *transactCall, invitation latewrite.Invitation) (Result, error) {
 	tx := c.Begin(AtSnapshot(invitation.Snapshot))
 	defer tx.Rollback()
 	if err := run.function(tx); err != nil {
