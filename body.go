@@ -70,7 +70,7 @@ func (s *session) openBody(ctx context.Context, found *value, offset, length int
 		length = size - offset
 	}
 	reader := &BodyReader{Info: found.info, Version: s.version, session: s, storedKey: found.storedKey, nextOffset: offset, endOffset: offset + length}
-	if own, isWritten := s.overlay.getValue(found.info.Key); isWritten && own.storedKey == "" && !found.hasWholeBody() {
+	if own, isWritten := s.overlay.GetValue(found.info.Key); isWritten && own.storedKey == "" && !found.hasWholeBody() {
 		found = &own
 	}
 	switch {

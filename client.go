@@ -61,7 +61,7 @@ type Client struct {
 	allowsHiddenWrites bool
 	ignoresRestores    atomic.Bool
 	snapshots          *freshness.Resolver
-	versions           versionTracker
+	versions           transaction.VersionTracker
 	transactions       *transaction.Limiter
 	renewalSlots       chan struct{}
 	unresolved         unresolvedCommits

@@ -67,7 +67,7 @@ func (t *Tx) prepareRequest(ctx context.Context) error {
 		}
 	}
 	// Only a cluster that has finalized release 0.7.0 issues read tickets.
-	request := &quirev1.CommitRequest{Reads: t.reads.buildDependencies(t.session.readTicket != nil), Writes: t.buildWriteMessages()}
+	request := &quirev1.CommitRequest{Reads: t.reads.BuildDependencies(t.session.readTicket != nil), Writes: t.buildWriteMessages()}
 	request.DescribesLease, request.TurnHoldMs = t.canRetry, uint32(transaction.DefaultTurnHold.Milliseconds())
 	request.HeldLease = t.heldLease
 	request.IgnoresRestore = t.session.client.ignoresRestores.Load()
@@ -78,7 +78,7 @@ func (t *Tx) prepareRequest(ctx context.Context) error {
 		isBlind = isBlind && t.writes[index].isBlind()
 	}
 	if t.session.version == 0 && isBlind && t.canRetry {
-		t.session.version = t.session.client.versions.getRecentVersion()
+		t.session.version = t.session.client.versions.GetRecentVersion()
 	}
 	err := t.leaseRecursiveSources(ctx)
 	if err != nil {
@@ -92,7 +92,7 @@ func (t *Tx) prepareRequest(ctx context.Context) error {
 	if request.WriteGroup = api.GetWriteGroup(ctx, request.Snapshot); request.WriteGroup != nil {
 		t.session.gateway = t.session.client.router.PickGroupGateway(t.session.gateway, request.WriteGroup.Id)
 	} else if !request.DependsOnWrites {
-		request.GuardVersion = max(request.Snapshot, t.session.client.versions.getRecentVersion())
+		request.GuardVersion = max(request.Snapshot, t.session.client.versions.GetRecentVersion())
 	}
 	request.Id, request.TurnTicket, t.request = t.ID(), t.session.turn.ticket, request
 	return nil
@@ -156,9 +156,9 @@ func (t *Tx) sendRequest(ctx context.Context) error {
 		return err
 	}
 	if response.NextSnapshot != 0 {
-		t.session.client.versions.observeVersion(response.NextSnapshot, requestTime)
+		t.session.client.versions.ObserveVersion(response.NextSnapshot, requestTime)
 	}
-	t.session.client.versions.advanceRecentVersion(max(response.NextSnapshot, response.Outcome.GetVersion()))
+	t.session.client.versions.AdvanceRecentVersion(max(response.NextSnapshot, response.Outcome.GetVersion()))
 	t.session.gateway = options.Gateway
 	if transaction.NeedsResend(response) {
 		// Another copy of the request may still commit.

@@ -59,7 +59,7 @@ func (c *Client) BeginRestore(ctx context.Context, foreignVersion Version, hasOu
 func (c *Client) beginHistory(ctx context.Context, request *quirev1.BeginHistoryRequest, options []RetentionOption) (Version, error) {
 	request.Id, request.AllowErasure = rand.Uint64()|1, applyOptions(options).allowsErasure
 	response, err := invokeChange(ctx, c, api.BeginHistory.Call, request)
-	c.versions.recent.Store(nil)
+	c.versions.ForgetRecentVersion()
 	return response.GetVersion(), err
 }
 

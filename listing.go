@@ -5,6 +5,7 @@ import (
 	"maps"
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/client/transaction"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
@@ -49,16 +50,16 @@ func (s *session) fetchPage(ctx context.Context, request *quirev1.List) (listPag
 // collectListing returns the whole listing that begins with the stored page firstPage.
 func (s *session) collectListing(ctx context.Context, query listQuery, firstPage listPage) (*Listing, error) {
 	listing := &Listing{Version: s.version}
-	record := s.reads.beginScan(query)
+	record := s.reads.BeginScan(query.prefix, query.start)
 	isLimitReached := query.limit > 0 && len(firstPage.entries)+len(firstPage.children) >= query.limit
 	// A transaction that is told that nothing follows the limit would depend on the whole remainder.
 	if s.overlay == nil && firstPage.nextStart == "" && (record == nil || !isLimitReached) {
 		listing.Entries = firstPage.entries
 		for _, child := range firstPage.children {
 			listing.Prefixes = append(listing.Prefixes, child.prefix)
-			record.addItem(&ListItem{ObjectInfo: ObjectInfo{Key: child.prefix}, IsPrefix: true}, child.witness)
+			record.AddItem(child.prefix, true, child.witness)
 		}
-		record.markComplete()
+		record.MarkComplete()
 		return listing, nil
 	}
 
@@ -87,9 +88,9 @@ func (s *session) scanListing(ctx context.Context, query listQuery, visit func(L
 	if err != nil {
 		return err
 	}
-	cursor := s.newCursor(query, s.overlay.cloneOverlay(), firstPage, firstScanPageItemCount)
+	cursor := s.newCursor(query, s.overlay.CloneOverlay(), firstPage, firstScanPageItemCount)
 	defer cursor.closeCursor()
-	_, err = cursor.visitItems(ctx, s.reads.beginScan(query), visit)
+	_, err = cursor.visitItems(ctx, s.reads.BeginScan(query.prefix, query.start), visit)
 	return err
 }
 
@@ -97,7 +98,7 @@ func (s *session) scanListing(ctx context.Context, query listQuery, visit func(L
 type listCursor struct {
 	session *session
 	query   listQuery
-	overlay *overlay
+	overlay *transaction.Overlay[value]
 	pin     *pin
 	// page holds the stored items that are not consumed yet.
 	page listPage
@@ -107,7 +108,7 @@ type listCursor struct {
 	own ListItem
 }
 
-func (s *session) newCursor(query listQuery, overlay *overlay, firstPage listPage, pageItemCount int) *listCursor {
+func (s *session) newCursor(query listQuery, overlay *transaction.Overlay[value], firstPage listPage, pageItemCount int) *listCursor {
 	cursor := &listCursor{session: s, query: query, overlay: overlay, page: firstPage, pageItemCount: pageItemCount}
 	if query.limit > 0 {
 		cursor.pageItemCount = min(pageItemCount, query.limit)
@@ -123,29 +124,21 @@ func (c *listCursor) closeCursor() { c.pin.releaseReference() }
 
 // visitItems extends record before each call of visit, which may therefore commit. It returns the
 // start of the remainder if the limit or visit ended the listing.
-func (c *listCursor) visitItems(ctx context.Context, record *scanRecord, visit func(ListItem) bool) (nextStart string, err error) {
+func (c *listCursor) visitItems(ctx context.Context, record *transaction.ScanRecord, visit func(ListItem) bool) (nextStart string, err error) {
 	for itemCount := 1; ; itemCount++ {
 		item, witness, err := c.readItem(ctx)
 		if err != nil {
 			return "", err
 		}
 		if item.Key == "" {
-			record.markComplete()
+			record.MarkComplete()
 			return "", nil
 		}
-		record.addItem(&item, witness)
+		record.AddItem(item.Key, item.IsPrefix, witness)
 		if !visit(item) || itemCount == c.query.limit {
-			return getItemEnd(item.Key, item.IsPrefix), nil
+			return transaction.GetItemEnd(item.Key, item.IsPrefix), nil
 		}
 	}
-}
-
-// getItemEnd returns the smallest bound above an entry, or above every key under a child prefix.
-func getItemEnd(key string, isPrefix bool) string {
-	if isPrefix {
-		return keyspace.NewPrefixRange(key).End
-	}
-	return keyspace.GetSuccessor(key)
 }
 
 // readItem returns the next item, or one with an empty Key at the end. witness is the stored key
@@ -161,7 +154,7 @@ func (c *listCursor) readItem(ctx context.Context) (item ListItem, witness strin
 				c.takeStoredItem(isChild)
 			}
 			item.Metadata = maps.Clone(item.Metadata)
-			c.seekOwnItem(getItemEnd(item.Key, item.IsPrefix))
+			c.seekOwnItem(transaction.GetItemEnd(item.Key, item.IsPrefix))
 			return item, "", nil
 		}
 		if storedKey == "" {
@@ -169,9 +162,9 @@ func (c *listCursor) readItem(ctx context.Context) (item ListItem, witness strin
 		}
 		item, witness = c.takeStoredItem(isChild)
 		switch {
-		case !isChild && c.overlay.isDeleted(item.Key):
+		case !isChild && c.overlay.IsDeleted(item.Key):
 			continue
-		case isChild && c.overlay.isDeleted(witness):
+		case isChild && c.overlay.IsDeleted(witness):
 			if witness, err = c.findWitness(ctx, item.Key, witness); err != nil {
 				return ListItem{}, "", err
 			}
@@ -190,7 +183,7 @@ func (c *listCursor) isStoreExhausted() bool {
 // fillPage fetches pages until one has an item or the store has no more.
 func (c *listCursor) fillPage(ctx context.Context) (err error) {
 	for len(c.page.entries)+len(c.page.children) == 0 && c.page.nextStart != "" {
-		start := c.overlay.skipDeletedPrefix(c.page.nextStart)
+		start := c.overlay.SkipDeletedPrefix(c.page.nextStart)
 		if start >= keyspace.NewPrefixRange(c.query.prefix).End {
 			c.page = listPage{}
 			return nil
@@ -233,7 +226,7 @@ func (c *listCursor) takeStoredItem(isChild bool) (item ListItem, witness string
 // seekOwnItem sets c.own to the item of the overlay's first object from start.
 func (c *listCursor) seekOwnItem(start string) {
 	c.own = ListItem{}
-	own := c.overlay.findFirstValue(c.query.prefix, start)
+	own := c.overlay.FindFirstValue(c.query.prefix, start)
 	if own == nil {
 		return
 	}

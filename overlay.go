@@ -4,118 +4,16 @@ import (
 	"cmp"
 	"context"
 	"crypto/sha256"
-	"strings"
 	"time"
 
-	"github.com/RaduBerinde/btreemap"
-
 	"github.com/palisade-docs/quire/internal/base/contenttype"
-	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/client/transaction"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
-const overlayTreeDegree = 16
-
-// overlay is the effect of a transaction's writes on its snapshot. A nil overlay has no effect.
-//
-// It is built by the first read that follows a write, so a transaction that reads before it writes
-// never has one. Transfers are resolved against the snapshot when they are applied, so a lookup
-// costs O(log n) however long the chain of writes that led to it.
-type overlay struct {
-	// values holds the objects that the transaction has written. They take precedence over the
-	// deletions, and are immutable.
-	values      *btreemap.BTreeMap[string, *value]
-	deletedKeys *btreemap.BTreeMap[string, struct{}]
-	// deletedPrefixes never holds a prefix of another of its elements.
-	deletedPrefixes *btreemap.BTreeMap[string, struct{}]
-}
-
-func newOverlay() *overlay {
-	return &overlay{
-		values:          btreemap.New[string, *value](overlayTreeDegree, strings.Compare),
-		deletedKeys:     btreemap.New[string, struct{}](overlayTreeDegree, strings.Compare),
-		deletedPrefixes: btreemap.New[string, struct{}](overlayTreeDegree, strings.Compare),
-	}
-}
-
-// cloneOverlay returns a copy-on-write copy in constant time.
-func (o *overlay) cloneOverlay() *overlay {
-	if o == nil {
-		return nil
-	}
-	return &overlay{values: o.values.Clone(), deletedKeys: o.deletedKeys.Clone(), deletedPrefixes: o.deletedPrefixes.Clone()}
-}
-
-// getValue returns the value of key, which may be absent, if the transaction has determined it.
-func (o *overlay) getValue(key string) (own value, isWritten bool) {
-	if o == nil {
-		return value{}, false
-	}
-	if _, found, isPresent := o.values.Get(key); isPresent {
-		return *found, true
-	}
-	return value{}, o.isDeleted(key)
-}
-
-// isDeleted reports whether the transaction has deleted the stored object at key.
-func (o *overlay) isDeleted(key string) bool {
-	return o != nil && (o.deletedKeys.Has(key) || o.skipDeletedPrefix(key) != key)
-}
-
-// skipDeletedPrefix returns the end of the deleted prefix that contains start, or else start.
-func (o *overlay) skipDeletedPrefix(start string) string {
-	if o == nil {
-		return start
-	}
-	for prefix := range o.deletedPrefixes.Descend(btreemap.LE(start), btreemap.Min[string]()) {
-		if keyspace.MatchesPrefix(start, prefix) {
-			return keyspace.NewPrefixRange(prefix).End
-		}
-		break
-	}
-	return start
-}
-
-// findFirstValue returns the transaction's first object under prefix from start, or nil.
-func (o *overlay) findFirstValue(prefix, start string) *value {
-	if o == nil {
-		return nil
-	}
-	for key, own := range o.values.Ascend(btreemap.GE(start), btreemap.Max[string]()) {
-		if keyspace.MatchesPrefix(key, prefix) {
-			return own
-		}
-		break
-	}
-	return nil
-}
-
-func (o *overlay) putValue(key string, own value) {
+func (s *session) putOwnValue(key string, own value) {
 	own.info.Key, own.info.Version, own.info.ChangeTime = key, 0, time.Time{}
-	o.values.ReplaceOrInsert(key, &own)
-}
-
-func (o *overlay) deleteKey(key string) {
-	o.values.Delete(key)
-	o.deletedKeys.ReplaceOrInsert(key, struct{}{})
-}
-
-func (o *overlay) deletePrefix(prefix string) {
-	deleteTreePrefix(o.values, prefix)
-	if o.skipDeletedPrefix(prefix) == prefix {
-		deleteTreePrefix(o.deletedPrefixes, prefix)
-		o.deletedPrefixes.ReplaceOrInsert(prefix, struct{}{})
-	}
-}
-
-func deleteTreePrefix[Value any](tree *btreemap.BTreeMap[string, Value], prefix string) {
-	var keys []string
-	for key := range tree.Ascend(btreemap.GE(prefix), btreemap.LT(keyspace.NewPrefixRange(prefix).End)) {
-		keys = append(keys, key)
-	}
-	for _, key := range keys {
-		tree.Delete(key)
-	}
+	s.overlay.PutValue(key, &own)
 }
 
 // applyWrites adds writes to the overlay in order, and returns how many it added. A transfer that
@@ -123,7 +21,7 @@ func deleteTreePrefix[Value any](tree *btreemap.BTreeMap[string, Value], prefix 
 // occupied destination is replaced.
 func (s *session) applyWrites(ctx context.Context, writes []write) (appliedCount int, err error) {
 	if s.overlay == nil {
-		s.overlay = newOverlay()
+		s.overlay = transaction.NewOverlay[value]()
 	}
 	sources, err := s.fetchTransferSources(ctx, writes)
 	if err != nil {
@@ -135,11 +33,11 @@ func (s *session) applyWrites(ctx context.Context, writes []write) (appliedCount
 		case next.version != 0:
 			return index, newError(CodeInvalidArgument, "the transaction cannot read after its CopyVersion of key %q", next.key)
 		case next.kind == writePut:
-			s.overlay.putValue(next.key, next.put.buildValue())
+			s.putOwnValue(next.key, next.put.buildValue())
 		case next.kind == writeDelete && next.isRecursive:
-			s.overlay.deletePrefix(next.key)
+			s.overlay.DeletePrefix(next.key)
 		case next.kind == writeDelete:
-			s.overlay.deleteKey(next.key)
+			s.overlay.DeleteKey(next.key)
 		case next.isRecursive:
 			if err := s.applyPrefixTransfer(ctx, next); err != nil {
 				return index, err
@@ -175,7 +73,7 @@ func (s *session) fetchTransferSources(ctx context.Context, writes []write) (map
 			continue
 		}
 		if next.kind == writeMove || next.kind == writeCopy {
-			if _, isWritten := s.overlay.getValue(next.key); !isWritten && !isKnown[next.key] {
+			if _, isWritten := s.overlay.GetValue(next.key); !isWritten && !isKnown[next.key] {
 				gets = append(gets, &quirev1.Get{Key: next.key})
 			}
 		}
@@ -193,21 +91,21 @@ func (s *session) fetchTransferSources(ctx context.Context, writes []write) (map
 }
 
 func (s *session) applyTransfer(transfer *write, storedSources map[string]value) {
-	source, isWritten := s.overlay.getValue(transfer.key)
+	source, isWritten := s.overlay.GetValue(transfer.key)
 	if !isWritten {
 		source = storedSources[transfer.key]
-		s.reads.addKey(transfer.key)
+		s.reads.AddKey(transfer.key)
 	}
 	if !source.isPresent() {
 		return
 	}
 	if transfer.kind == writeMove {
-		s.overlay.deleteKey(transfer.key)
+		s.overlay.DeleteKey(transfer.key)
 	}
 	if attributes := transfer.attributes; attributes != nil {
 		source.info.ContentType, source.info.Metadata = cmp.Or(attributes.contentType, source.info.ContentType), attributes.metadata
 	}
-	s.overlay.putValue(transfer.destination, source)
+	s.putOwnValue(transfer.destination, source)
 }
 
 // applyPrefixTransfer changes the overlay only after it has read every source.
@@ -215,7 +113,7 @@ func (s *session) applyPrefixTransfer(ctx context.Context, transfer *write) erro
 	var sources []value
 	query := listQuery{prefix: transfer.key, start: transfer.key, isRecursive: true}
 	err := s.scanListing(ctx, query, func(item ListItem) bool {
-		source, isWritten := s.overlay.getValue(item.Key)
+		source, isWritten := s.overlay.GetValue(item.Key)
 		if !isWritten {
 			source = value{info: item.ObjectInfo, storedKey: item.Key}
 		}
@@ -229,10 +127,10 @@ func (s *session) applyPrefixTransfer(ctx context.Context, transfer *write) erro
 		return newError(CodeTooLarge, "prefix %q has more than %d keys, the limit of one transaction", transfer.key, MaxWriteCount)
 	}
 	if transfer.kind == writeMove {
-		s.overlay.deletePrefix(transfer.key)
+		s.overlay.DeletePrefix(transfer.key)
 	}
 	for _, source := range sources {
-		s.overlay.putValue(transfer.destination+source.info.Key[len(transfer.key):], source)
+		s.putOwnValue(transfer.destination+source.info.Key[len(transfer.key):], source)
 	}
 	return nil
 }

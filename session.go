@@ -12,6 +12,7 @@ import (
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/tracing"
 	"github.com/palisade-docs/quire/internal/client/routing"
+	"github.com/palisade-docs/quire/internal/client/transaction"
 	"github.com/palisade-docs/quire/internal/rpc/api"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
@@ -44,8 +45,8 @@ type session struct {
 	// pin is set for the sessions of a Snapshot.
 	pin *pin
 	// reads is set for a transaction, and overlay once it has read after a write.
-	reads   *readSet
-	overlay *overlay
+	reads   *transaction.ReadSet
+	overlay *transaction.Overlay[value]
 	// trace is that of Transact, whose function passes its own context to each read. It may be nil.
 	trace *tracing.Trace
 	// isAdmitted is set for an attempt of Transact.
@@ -83,7 +84,7 @@ func (s *session) sendRead(ctx context.Context, request *quirev1.ReadRequest) (*
 	}
 	if s.version == 0 {
 		s.version, s.historySnapshot, s.currentTime = response.Snapshot, response.Snapshot, requestTime
-		s.client.versions.observeVersion(s.version, requestTime)
+		s.client.versions.ObserveVersion(s.version, requestTime)
 	} else if s.historySnapshot == api.FreshHistorySnapshot && response.HistorySnapshot != 0 {
 		s.historySnapshot = response.HistorySnapshot
 	}
@@ -163,7 +164,7 @@ func (s *session) readValues(ctx context.Context, lookups []lookup, lists []*qui
 	gets, indexes := make([]*quirev1.Get, 0, len(lookups)), make([]int, 0, len(lookups))
 	for index, lookup := range lookups {
 		storedKey := lookup.key
-		if own, isWritten := s.overlay.getValue(lookup.key); isWritten {
+		if own, isWritten := s.overlay.GetValue(lookup.key); isWritten {
 			values[index] = value{info: own.info, storedKey: own.storedKey}
 			values[index].info.Metadata = maps.Clone(own.info.Metadata)
 			if !lookup.withBody {
@@ -182,7 +183,7 @@ func (s *session) readValues(ctx context.Context, lookups []lookup, lists []*qui
 		return nil, nil, err
 	}
 	for getIndex, stored := range response.gets {
-		s.reads.addKey(gets[getIndex].Key)
+		s.reads.AddKey(gets[getIndex].Key)
 		if gets[getIndex].WithBody && stored.isPresent() && stored.hasWholeBody() {
 			if err := verifyBodyDigest(&stored.info, sha256.Sum256(stored.body)); err != nil {
 				return nil, nil, err

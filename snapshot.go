@@ -170,7 +170,7 @@ func (s *session) getPinDelay() time.Duration {
 		delay = min(delay, convertMilliseconds(readWindowMs)/readWindowDivisor)
 	}
 	if currentTime.IsZero() {
-		currentTime = s.client.versions.getCurrentTime(s.version)
+		currentTime = s.client.versions.GetCurrentTime(s.version)
 	}
 	return delay - time.Since(currentTime)
 }

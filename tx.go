@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/client/transaction"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
@@ -20,7 +21,7 @@ const initialWriteCapacity = 8
 type Tx struct {
 	reader
 	session session
-	reads   readSet
+	reads   transaction.ReadSet
 	writes  []write
 	// appliedWriteCount is the number of writes that session.overlay reflects.
 	appliedWriteCount int
@@ -155,7 +156,7 @@ func (t *Tx) CopyPrefix(from, to string, options ...TransferOption) {
 // DependOnKey aborts the transaction if key is written after its snapshot, as a read of key would.
 func (t *Tx) DependOnKey(key string) {
 	if t.acceptOperation(keyspace.ValidateKey(key)) {
-		t.reads.addKey(key)
+		t.reads.AddKey(key)
 		t.isLogRequired = true
 	}
 }
@@ -163,14 +164,14 @@ func (t *Tx) DependOnKey(key string) {
 // DependOnDestination is WithKeyDependency for key, which a put, move or copy of the transaction writes.
 func (t *Tx) DependOnDestination(key string) {
 	if t.acceptOperation(keyspace.ValidateKey(key)) {
-		t.reads.addKeyRange(key)
+		t.reads.AddKeyRange(key)
 	}
 }
 
 // DependOnPrefix aborts the transaction if any key under prefix is written after its snapshot.
 func (t *Tx) DependOnPrefix(prefix string) {
 	if t.acceptOperation(keyspace.ValidatePrefix(prefix)) {
-		t.reads.beginScan(listQuery{prefix: prefix, start: prefix, isRecursive: true}).markComplete()
+		t.reads.BeginScan(prefix, prefix).MarkComplete()
 		t.isLogRequired = true
 	}
 }
@@ -207,7 +208,7 @@ func (t *Tx) addWrite(next write) {
 		return
 	}
 	if next.put != nil && next.put.dependsOnKey {
-		t.reads.addKeyRange(next.key)
+		t.reads.AddKeyRange(next.key)
 	}
 	if t.writes == nil {
 		t.writes = make([]write, 0, initialWriteCapacity)

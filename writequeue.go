@@ -22,7 +22,7 @@ type writeQueues struct {
 // runQueuedWrite commits run, whose one write is blind, after this client's earlier writes of the same key.
 // Those that wait together commit as one write group, since they would otherwise conflict with each other.
 func (c *Client) runQueuedWrite(ctx context.Context, run *transactCall, only write) (result Result, err error) {
-	if c.versions.getRecentVersion() == 0 {
+	if c.versions.GetRecentVersion() == 0 {
 		// An empty transaction takes the snapshot outside the queue, so that an outage fails all callers concurrently.
 		if _, err := c.Transact(ctx, func(*Tx) error { return c.validateWrite(only) }); err != nil {
 			return Result{}, err

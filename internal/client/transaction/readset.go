@@ -1,4 +1,4 @@
-package quire
+package transaction
 
 import (
 	"slices"
@@ -8,21 +8,20 @@ import (
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
-// readSet holds what a transaction has read from its snapshot. A nil readSet records nothing.
-type readSet struct {
+// ReadSet holds what a transaction has read from its snapshot. A nil ReadSet records nothing.
+type ReadSet struct {
 	keys []string
 	// witnesses holds one key under each listed child prefix, of which only the existence matters.
 	witnesses []string
-	scans     []*scanRecord
-	// destinations holds the keys of addKeyRange.
+	scans     []*ScanRecord
+	// destinations holds the keys of AddKeyRange.
 	destinations []string
 }
 
-// scanRecord is the part of one listing that a transaction has seen. A nil one records nothing.
-type scanRecord struct {
-	reads         *readSet
+// ScanRecord is the part of one listing that a transaction has seen. A nil one records nothing.
+type ScanRecord struct {
+	reads         *ReadSet
 	prefix, start string
-	isRecursive   bool
 	// lastKey is the last item seen, or "". The record ends after it unless isComplete is set.
 	lastKey      string
 	isLastPrefix bool
@@ -31,55 +30,65 @@ type scanRecord struct {
 	children []string
 }
 
-func (r *readSet) addKey(key string) {
+// AddKey records a read of key.
+func (r *ReadSet) AddKey(key string) {
 	if r != nil {
 		r.keys = append(r.keys, key)
 	}
 }
 
-// addKeyRange records the range that holds only key.
-func (r *readSet) addKeyRange(key string) {
-	r.beginScan(listQuery{prefix: key, start: key}).lastKey = key
+// AddKeyRange records the range that holds only key.
+func (r *ReadSet) AddKeyRange(key string) {
+	r.BeginScan(key, key).lastKey = key
 	r.destinations = append(r.destinations, key)
 }
 
-func (r *readSet) beginScan(query listQuery) *scanRecord {
+// BeginScan records an empty part of the listing of prefix from start.
+func (r *ReadSet) BeginScan(prefix, start string) *ScanRecord {
 	if r == nil {
 		return nil
 	}
-	record := &scanRecord{reads: r, prefix: query.prefix, start: query.start, isRecursive: query.isRecursive}
+	record := &ScanRecord{reads: r, prefix: prefix, start: start}
 	r.scans = append(r.scans, record)
 	return record
 }
 
-// addItem extends the record through item. witness is the stored key that proves item, or "".
-func (s *scanRecord) addItem(item *ListItem, witness string) {
+// AddItem extends the record through an entry or a child prefix. witness is the stored key that proves it, or "".
+func (s *ScanRecord) AddItem(key string, isPrefix bool, witness string) {
 	if s == nil {
 		return
 	}
-	s.lastKey, s.isLastPrefix = item.Key, item.IsPrefix
-	if item.IsPrefix {
-		s.children = append(s.children, item.Key)
+	s.lastKey, s.isLastPrefix = key, isPrefix
+	if isPrefix {
+		s.children = append(s.children, key)
 	}
 	if witness != "" {
 		s.reads.witnesses = append(s.reads.witnesses, witness)
 	}
 }
 
-// markComplete extends the record to the end of its prefix.
-func (s *scanRecord) markComplete() {
+// MarkComplete extends the record to the end of its prefix.
+func (s *ScanRecord) MarkComplete() {
 	if s != nil {
 		s.isComplete = true
 	}
 }
 
-func (s *scanRecord) appendRanges(ranges []keyspace.Range) []keyspace.Range {
+// GetItemEnd returns the smallest bound above an entry, or above every key under a child prefix.
+func GetItemEnd(key string, isPrefix bool) string {
+	if isPrefix {
+		return keyspace.NewPrefixRange(key).End
+	}
+	return keyspace.GetSuccessor(key)
+}
+
+func (s *ScanRecord) appendRanges(ranges []keyspace.Range) []keyspace.Range {
 	scanned := keyspace.Range{Start: s.start}
 	switch {
 	case s.isComplete:
 		scanned.End = keyspace.NewPrefixRange(s.prefix).End
 	case s.lastKey != "":
-		scanned.End = getItemEnd(s.lastKey, s.isLastPrefix)
+		scanned.End = GetItemEnd(s.lastKey, s.isLastPrefix)
 	}
 	if len(s.children) == 0 {
 		return append(ranges, scanned)
@@ -88,8 +97,8 @@ func (s *scanRecord) appendRanges(ranges []keyspace.Range) []keyspace.Range {
 	return append(ranges, keyspace.GetListingGaps(s.prefix, scanned, s.children)...)
 }
 
-// buildDependencies returns the read set without duplicates. Without acceptsWitnesses, each witness is an ordinary key.
-func (r *readSet) buildDependencies(acceptsWitnesses bool) []*quirev1.ReadDependency {
+// BuildDependencies returns the read set without duplicates. Without acceptsWitnesses, each witness is an ordinary key.
+func (r *ReadSet) BuildDependencies(acceptsWitnesses bool) []*quirev1.ReadDependency {
 	var ranges []keyspace.Range
 	for _, scan := range r.scans {
 		ranges = scan.appendRanges(ranges)

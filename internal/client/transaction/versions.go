@@ -1,8 +1,10 @@
-package quire
+package transaction
 
 import (
 	"sync/atomic"
 	"time"
+
+	"github.com/palisade-docs/quire/internal/base/keyspace"
 )
 
 const (
@@ -17,22 +19,22 @@ const (
 // versionObservation states that no version from version on was superseded before time. The windows
 // of the cluster count from the moment at which a snapshot is superseded.
 type versionObservation struct {
-	version Version
+	version keyspace.Version
 	time    time.Time
 	// latestVersion is the highest version seen while this observation was the recent one, or 0.
 	latestVersion atomic.Uint64
 }
 
-// versionTracker remembers two observations. It only saves round trips and pins: no answer depends
+// VersionTracker remembers two observations. It only saves round trips and pins: no answer depends
 // on it.
-type versionTracker struct {
+type VersionTracker struct {
 	recent, older atomic.Pointer[versionObservation]
 }
 
-// observeVersion records that version was the newest at some moment after requestTime.
-func (t *versionTracker) observeVersion(version Version, requestTime time.Time) {
+// ObserveVersion records that version was the newest at some moment after requestTime.
+func (t *VersionTracker) ObserveVersion(version keyspace.Version, requestTime time.Time) {
 	if recent := t.recent.Load(); recent != nil && requestTime.Sub(recent.time) < observationInterval {
-		t.advanceRecentVersion(version)
+		t.AdvanceRecentVersion(version)
 		return
 	}
 	observation := &versionObservation{version: version, time: requestTime}
@@ -42,9 +44,9 @@ func (t *versionTracker) observeVersion(version Version, requestTime time.Time) 
 	}
 }
 
-// advanceRecentVersion raises the result of getRecentVersion to version, so that a write does not
+// AdvanceRecentVersion raises the result of GetRecentVersion to version, so that a write does not
 // conflict with an earlier one of the same client.
-func (t *versionTracker) advanceRecentVersion(version Version) {
+func (t *VersionTracker) AdvanceRecentVersion(version keyspace.Version) {
 	for recent := t.recent.Load(); recent != nil; {
 		if latest := recent.latestVersion.Load(); latest >= version || recent.latestVersion.CompareAndSwap(latest, version) {
 			return
@@ -52,16 +54,19 @@ func (t *versionTracker) advanceRecentVersion(version Version) {
 	}
 }
 
-// getRecentVersion returns a version that was the newest a short time ago, or 0.
-func (t *versionTracker) getRecentVersion() Version {
+// GetRecentVersion returns a version that was the newest a short time ago, or 0.
+func (t *VersionTracker) GetRecentVersion() keyspace.Version {
 	if recent := t.recent.Load(); recent != nil && time.Since(recent.time) < maxRecentVersionAge {
 		return max(recent.version, recent.latestVersion.Load())
 	}
 	return 0
 }
 
-// getCurrentTime returns a time before which version was not superseded, or the zero Time.
-func (t *versionTracker) getCurrentTime(version Version) time.Time {
+// ForgetRecentVersion makes GetRecentVersion return 0 until the next observation.
+func (t *VersionTracker) ForgetRecentVersion() { t.recent.Store(nil) }
+
+// GetCurrentTime returns a time before which version was not superseded, or the zero Time.
+func (t *VersionTracker) GetCurrentTime(version keyspace.Version) time.Time {
 	for _, observation := range []*versionObservation{t.recent.Load(), t.older.Load()} {
 		if observation != nil && observation.version <= version {
 			return observation.time
