@@ -64,7 +64,7 @@ type Client struct {
 	versions           transaction.VersionTracker
 	transactions       *transaction.Limiter
 	renewalSlots       chan struct{}
-	unresolved         unresolvedCommits
+	unresolved         transaction.UnresolvedCommits
 	// recoveryGateway is the last gateway whose recovery plan had no obstacle, or nil.
 	recoveryGateway atomic.Pointer[routing.Gateway]
 	// turnCommitDuration covers the recent commits of transactions in a turn.

@@ -199,7 +199,7 @@ func (t *transactCall) runAttempt(ctx context.Context) (result Result, isRetryab
 
 	failure := convertError(err)
 	if failure.Code == CodeOutcomeUnknown {
-		t.client.unresolved.addCommit(tx)
+		t.client.unresolved.AddCommit(tx.id, tx.session.version, appendWriteKeys(nil, tx.writes, false))
 	}
 	isRetryable = errors.Is(err, ErrConflict) || errors.Is(err, ErrSnapshotTooOld) && !tx.isSourceTooOld(err)
 	if next := tx.decision.GetNextSnapshot(); next > tx.session.version {

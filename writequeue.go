@@ -70,7 +70,7 @@ func (c *Client) commitInGroup(ctx context.Context, run *transactCall, invitatio
 	}
 	result, err := tx.Commit(api.WithWriteGroupSource(ctx, func(Version) *quirev1.WriteGroup { return invitation.Group }))
 	if errors.Is(err, ErrOutcomeUnknown) {
-		c.unresolved.addCommit(tx)
+		c.unresolved.AddCommit(tx.id, tx.session.version, appendWriteKeys(nil, tx.writes, false))
 	}
 	return result, err
 }

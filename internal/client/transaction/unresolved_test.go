@@ -1,4 +1,4 @@
-package quire
+package transaction
 
 import (
 	"fmt"
@@ -8,26 +8,23 @@ import (
 	"testing"
 )
 
-func addUnresolvedWrites(u *unresolvedCommits, id string, writes ...write) {
-	u.addCommit(&Tx{id: id, writes: writes})
-}
-
 func TestClaimedCommitsMatchAScan(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 0))
 	generateKey := func() string { return fmt.Sprintf("%012b", random.IntN(4096))[:12-random.IntN(1+random.IntN(13))] }
-	var u unresolvedCommits
+	var u UnresolvedCommits
 	var keys []string
 	for range 2000 {
 		for range 4 {
 			key := generateKey()
 			keys = append(keys, key)
-			addUnresolvedWrites(&u, key, write{key: key}, write{key: key + "1"})
+			u.AddCommit(key, 0, []string{key, key + "1"})
 		}
 		var actual, expected []string
 		written := generateKey()
-		for _, commit := range u.claimCommits([]write{{key: written}}) {
-			actual = append(actual, commit.id)
-			u.removeCommit(commit)
+		for _, commit := range u.ClaimCommits([]string{written}) {
+			actual = append(actual, commit.ID)
+			u.ShareResolution(commit)
+			u.EndResolution(commit, nil)
 		}
 		keys = slices.DeleteFunc(keys, func(key string) bool {
 			isOverlap := strings.HasPrefix(key, written) || strings.HasPrefix(written, key)
@@ -43,35 +40,35 @@ func TestClaimedCommitsMatchAScan(t *testing.T) {
 }
 
 func TestConcurrentCommitsClaimEachExcessCommitOnce(t *testing.T) {
-	var u unresolvedCommits
+	var u UnresolvedCommits
 	for index := range maxUnresolvedCount + 3 {
-		addUnresolvedWrites(&u, fmt.Sprint(index), write{key: "old"})
+		u.AddCommit(fmt.Sprint(index), 0, []string{"old"})
 	}
 	for range 2 {
-		var claimed []*unresolvedCommit
+		var claimed []*UnresolvedCommit
 		for range 10 {
-			claimed = append(claimed, u.claimCommits([]write{{key: "new"}})...)
+			claimed = append(claimed, u.ClaimCommits([]string{"new"})...)
 		}
-		if len(claimed) != 3 || claimed[0].id != "0" || claimed[2].id != "2" {
+		if len(claimed) != 3 || claimed[0].ID != "0" || claimed[2].ID != "2" {
 			t.Fatalf("10 commits claimed %v, expected the 3 oldest", claimed)
 		}
-		u.releaseCommits(claimed)
+		u.ReleaseCommits(claimed)
 	}
 }
 
 func BenchmarkClaimCommits(b *testing.B) {
-	buildWrites := func(folderIndex int) (writes []write) {
+	buildKeys := func(folderIndex int) (keys []string) {
 		for index := range 13 {
-			writes = append(writes, write{key: fmt.Sprintf("tenant-%d/projects/archive/folder-%d/note-%d.md", folderIndex%150, folderIndex, index)})
+			keys = append(keys, fmt.Sprintf("tenant-%d/projects/archive/folder-%d/note-%d.md", folderIndex%150, folderIndex, index))
 		}
-		return writes
+		return keys
 	}
-	var u unresolvedCommits
+	var u UnresolvedCommits
 	for index := range maxUnresolvedCount {
-		addUnresolvedWrites(&u, "", buildWrites(index)...)
+		u.AddCommit("", 0, buildKeys(index))
 	}
-	writes := buildWrites(5000)
+	keys := buildKeys(5000)
 	for b.Loop() {
-		u.claimCommits(writes)
+		u.ClaimCommits(keys)
 	}
 }
