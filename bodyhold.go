@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/palisade-docs/quire/internal/client/renewal"
 	"github.com/palisade-docs/quire/internal/client/routing"
 	"github.com/palisade-docs/quire/internal/rpc/api"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
@@ -19,7 +20,7 @@ type BodyHold struct {
 	snapshot *Snapshot
 	client   *Client
 	hold     *quirev1.Hold
-	lease    *lease
+	lease    *renewal.Lease
 }
 
 // BodyReference is opaque, and valid only with the BodyHold that returned it.
@@ -33,7 +34,7 @@ func (s *Snapshot) HoldBodies(ctx context.Context) (*BodyHold, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &BodyHold{snapshot: s, client: client, hold: hold, lease: client.startLease(getRenewalDelay(duration), func(ctx context.Context) (time.Duration, error) {
+	return &BodyHold{snapshot: s, client: client, hold: hold, lease: client.renewals.StartLease(renewal.GetRenewalDelay(duration), func(ctx context.Context) (time.Duration, error) {
 		return client.setHold(ctx, hold, quirev1.SetHoldRequest_ACTION_RENEW)
 	})}, nil
 }
@@ -51,7 +52,7 @@ func (h *BodyHold) Confirm(ctx context.Context) error {
 
 // Close releases the hold. If the cluster is unreachable, the hold expires instead.
 func (h *BodyHold) Close() {
-	h.lease.stopRenewal(0)
+	h.lease.StopRenewal(0)
 	ctx, cancel := context.WithTimeout(h.client.tasks.GetContext(), unpinTimeout)
 	defer cancel()
 	_, _ = h.client.setHold(ctx, h.hold, quirev1.SetHoldRequest_ACTION_RELEASE)

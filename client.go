@@ -11,6 +11,7 @@ import (
 
 	"github.com/palisade-docs/quire/internal/base/lifetime"
 	"github.com/palisade-docs/quire/internal/client/freshness"
+	"github.com/palisade-docs/quire/internal/client/renewal"
 	"github.com/palisade-docs/quire/internal/client/routing"
 	"github.com/palisade-docs/quire/internal/client/transaction"
 	"github.com/palisade-docs/quire/internal/rpc/api"
@@ -63,7 +64,7 @@ type Client struct {
 	snapshots          *freshness.Resolver
 	versions           transaction.VersionTracker
 	transactions       *transaction.Limiter
-	renewalSlots       chan struct{}
+	renewals           *renewal.Scheduler
 	unresolved         transaction.UnresolvedCommits
 	// recoveryGateway is the last gateway whose recovery plan had no obstacle, or nil.
 	recoveryGateway atomic.Pointer[routing.Gateway]
@@ -112,8 +113,8 @@ func newClient(config Config) (*Client, error) {
 		pool:         transport.NewPool(poolConfig),
 		tasks:        lifetime.NewGroup(),
 		transactions: transaction.NewLimiter(),
-		renewalSlots: make(chan struct{}, renewalSlotCount),
 	}
+	client.renewals = renewal.NewScheduler(client.tasks, ErrUploadExpired, ErrSnapshotTooOld, ErrInvalidArgument, ErrPermissionDenied, ErrUnauthenticated, ErrTooLarge)
 	client.source, client.snapshots = client, freshness.NewResolver(client.tasks, client.resolveVersions)
 	client.router = routing.NewRouter(client.pool, client.tasks, config.Endpoints, client.timeout)
 	client.router.SetLineage(config.Lineage)

@@ -72,3 +72,7 @@ func buildObjectInfo(key string, version Version, header object.Descriptor) Obje
 	}
 	return info
 }
+
+func convertMilliseconds(milliseconds uint64) time.Duration {
+	return time.Duration(milliseconds) * time.Millisecond
+}

@@ -7,7 +7,7 @@ import (
 
 	"github.com/palisade-docs/quire/internal/base/lifetime"
 	"github.com/palisade-docs/quire/internal/client/routing"
-	orderinglease "github.com/palisade-docs/quire/internal/ordering/lease"
+	"github.com/palisade-docs/quire/internal/ordering/lease"
 	"github.com/palisade-docs/quire/internal/rpc/api"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
@@ -43,12 +43,12 @@ func (c *Client) startLeaseRenewals(ctx context.Context, gateway *routing.Gatewa
 	if ticket == 0 {
 		return func() {}
 	}
-	renewal := &quirev1.TakeTurnRequest{RenewedTicket: ticket, Lease: request.GetLease(), HoldMs: request.GetHoldMs()}
+	renewalRequest := &quirev1.TakeTurnRequest{RenewedTicket: ticket, Lease: request.GetLease(), HoldMs: request.GetHoldMs()}
 	ctx, cancel := context.WithTimeout(ctx, duration)
 	tasks := lifetime.NewGroup()
 	tasks.Start(func(context.Context) {
-		for options := (routing.Options{Gateway: gateway}); lifetime.Sleep(ctx, orderinglease.RenewalInterval); {
-			_, _ = sendRequest(ctx, c, &options, api.TakeTurn.Call, renewal)
+		for options := (routing.Options{Gateway: gateway}); lifetime.Sleep(ctx, lease.RenewalInterval); {
+			_, _ = sendRequest(ctx, c, &options, api.TakeTurn.Call, renewalRequest)
 		}
 	})
 	return func() {
@@ -72,7 +72,7 @@ func (t *Tx) leaseRecursiveSources(ctx context.Context) error {
 	if t.canRetry || s.version != 0 || len(prefixes) == 0 {
 		return nil
 	}
-	response, gateway, err := s.client.waitForLease(ctx, s.gateway, &quirev1.TakeTurnRequest{Prefixes: prefixes, HoldMs: uint32(orderinglease.DefaultTerm.Milliseconds())})
+	response, gateway, err := s.client.waitForLease(ctx, s.gateway, &quirev1.TakeTurnRequest{Prefixes: prefixes, HoldMs: uint32(lease.DefaultTerm.Milliseconds())})
 	if err == nil {
 		s.gateway, s.turn.ticket, s.version, s.isVerified = gateway, response.Ticket, response.Snapshot, response.Snapshot != 0
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/lifetime"
+	"github.com/palisade-docs/quire/internal/client/renewal"
 	"github.com/palisade-docs/quire/internal/client/routing"
 	"github.com/palisade-docs/quire/internal/rpc/api"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
@@ -145,7 +146,7 @@ type pin struct {
 	client   *Client
 	id       string
 	keyRange keyspace.Range
-	lease    *lease
+	lease    *renewal.Lease
 	// firstResult receives the result of the first request.
 	firstResult    chan error
 	referenceCount atomic.Int32
@@ -182,7 +183,7 @@ func (s *session) startPin(prefix string, delay time.Duration) *pin {
 	refusal, firstResult := new(atomic.Pointer[Error]), make(chan error, 1)
 	created := &pin{client: client, id: request.PinId, keyRange: keyspace.NewPrefixRange(prefix), refusal: refusal, firstResult: firstResult}
 	created.referenceCount.Store(1)
-	created.lease = client.startLease(delay, func(ctx context.Context) (time.Duration, error) {
+	created.lease = client.renewals.StartLease(delay, func(ctx context.Context) (time.Duration, error) {
 		response, err := sendRequest(ctx, client, &routing.Options{}, api.PinSnapshot.Call, request)
 		if errors.Is(err, ErrTooLarge) {
 			refusal.Store(convertError(err))
@@ -233,7 +234,7 @@ func (p *pin) addReference() bool {
 // releaseReference removes the pin with its last reference. A nil pin is allowed.
 func (p *pin) releaseReference() {
 	// A pin request that was canceled could reach the log after the removal.
-	if p == nil || p.referenceCount.Add(-1) > 0 || !p.lease.stopRenewal(unpinTimeout) {
+	if p == nil || p.referenceCount.Add(-1) > 0 || !p.lease.StopRenewal(unpinTimeout) {
 		return
 	}
 	ctx, cancel := context.WithTimeout(p.client.tasks.GetContext(), unpinTimeout)
@@ -249,7 +250,7 @@ func (p *pin) retryRemoval(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, unpinRetryTimeout)
 	defer cancel()
 	for errors.Is(p.sendRemoval(ctx), ErrUnavailable) {
-		if !lifetime.Sleep(ctx, lifetime.AddJitter(leaseRetryDelay)) {
+		if !lifetime.Sleep(ctx, lifetime.AddJitter(renewal.RetryDelay)) {
 			return
 		}
 	}

@@ -11,7 +11,7 @@ import (
 	"github.com/palisade-docs/quire/internal/base/tracing"
 	"github.com/palisade-docs/quire/internal/client/routing"
 	"github.com/palisade-docs/quire/internal/client/transaction"
-	orderinglease "github.com/palisade-docs/quire/internal/ordering/lease"
+	"github.com/palisade-docs/quire/internal/ordering/lease"
 	"github.com/palisade-docs/quire/internal/rpc/admission"
 	"github.com/palisade-docs/quire/internal/rpc/api"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
@@ -122,11 +122,11 @@ func extendError(err error, format string, arguments ...any) *Error {
 
 // explainExpiredLease extends the error that ends the retries, if the latest conflicting attempt was too slow for a lease.
 func (t *transactCall) explainExpiredLease(ctx context.Context, err error) error {
-	if err == nil || t.retries.ConflictWorkDuration <= orderinglease.MaxHold || !errors.Is(err, ErrConflict) && !errors.Is(err, ctx.Err()) {
+	if err == nil || t.retries.ConflictWorkDuration <= lease.MaxHold || !errors.Is(err, ErrConflict) && !errors.Is(err, ctx.Err()) {
 		return err
 	}
 	explanation := fmt.Sprintf("an attempt of %v conflicted with another writer, and a range lease lasts at most %v; shorten the function or pause the writers",
-		t.retries.ConflictWorkDuration.Round(time.Millisecond), orderinglease.MaxHold)
+		t.retries.ConflictWorkDuration.Round(time.Millisecond), lease.MaxHold)
 	if _, isOwn := err.(*Error); isOwn { //nolint:errorlint // A wrapper of the function must stay in the chain.
 		return extendError(err, "%s", explanation)
 	}
@@ -139,7 +139,7 @@ func (t *transactCall) runAttempt(ctx context.Context) (result Result, isRetryab
 	tx.heldLease, tx.session.trace, tx.session.isAdmitted = t.retries.Lease.GetLease(), tracing.GetTrace(ctx), true
 	lostFolder, _ := t.retries.Previous.GetLostFolder()
 	tx.session.turn = sessionTurn{holdMs: t.computeHoldMs(), ticket: t.turnTicket, isRetry: lostFolder != ""}
-	defer t.client.startLeaseRenewals(ctx, t.gateway, t.turnTicket, t.retries.Lease, max(renewalFactor*t.retries.Previous.Duration, orderinglease.DefaultTerm))()
+	defer t.client.startLeaseRenewals(ctx, t.gateway, t.turnTicket, t.retries.Lease, max(renewalFactor*t.retries.Previous.Duration, lease.DefaultTerm))()
 	startTime := time.Now()
 	tx.session.gateway, tx.session.version, tx.session.isVerified = t.gateway, t.nextSnapshot, t.nextSnapshot != 0
 	if t.ids != nil {

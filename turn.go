@@ -11,7 +11,7 @@ import (
 	"github.com/palisade-docs/quire/internal/base/object"
 	"github.com/palisade-docs/quire/internal/client/routing"
 	"github.com/palisade-docs/quire/internal/client/transaction"
-	orderinglease "github.com/palisade-docs/quire/internal/ordering/lease"
+	"github.com/palisade-docs/quire/internal/ordering/lease"
 	"github.com/palisade-docs/quire/internal/rpc/api"
 	"github.com/palisade-docs/quire/internal/rpc/transport"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
@@ -134,7 +134,7 @@ func isWholeListing(list *quirev1.List) bool {
 }
 
 func (t *transactCall) computeHoldMs() uint32 {
-	return uint32(min(max(2*t.retries.Previous.Duration+turnHoldMargin, transaction.DefaultTurnHold, congestedHoldFactor*t.client.turnCommitDuration.GetMean()), orderinglease.MaxFolderTerm).Milliseconds())
+	return uint32(min(max(2*t.retries.Previous.Duration+turnHoldMargin, transaction.DefaultTurnHold, congestedHoldFactor*t.client.turnCommitDuration.GetMean()), lease.MaxFolderTerm).Milliseconds())
 }
 
 // endTurn lets the next transaction begin without waiting for the turn's timeout.

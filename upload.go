@@ -16,6 +16,7 @@ import (
 	"github.com/palisade-docs/quire/internal/base/contenttype"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/processor"
+	"github.com/palisade-docs/quire/internal/client/renewal"
 	"github.com/palisade-docs/quire/internal/client/routing"
 	"github.com/palisade-docs/quire/internal/rpc/api"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
@@ -38,7 +39,7 @@ type Upload struct {
 	SHA256 [sha256.Size]byte
 
 	handle []byte
-	lease  *lease
+	lease  *renewal.Lease
 	// These serve the reads of a transaction that puts the upload. body is kept only if it has at
 	// most maxEmbeddedBodyBytes.
 	detectedType string
@@ -53,7 +54,7 @@ type Upload struct {
 // Release stops renewing the lease. The server reclaims the body unless a transaction has put it.
 func (u *Upload) Release() {
 	if u != nil {
-		u.lease.stopRenewal(0)
+		u.lease.StopRenewal(0)
 	}
 }
 
@@ -252,9 +253,9 @@ func (u *uploader) completePart(part *uploadedPart, isFirst bool, response *quir
 	}
 }
 
-func (c *Client) startUploadLease(firstPart *quirev1.UploadPartResponse) *lease {
+func (c *Client) startUploadLease(firstPart *quirev1.UploadPartResponse) *renewal.Lease {
 	request := &quirev1.RenewUploadRequest{HandleOrPart: bytes.Clone(firstPart.Part)}
-	return c.startLease(getRenewalDelay(convertMilliseconds(firstPart.LeaseMs)), func(ctx context.Context) (time.Duration, error) {
+	return c.renewals.StartLease(renewal.GetRenewalDelay(convertMilliseconds(firstPart.LeaseMs)), func(ctx context.Context) (time.Duration, error) {
 		response, err := sendRequest(ctx, c, &routing.Options{}, api.RenewUpload.Call, request)
 		return convertMilliseconds(response.GetLeaseMs()), err
 	})

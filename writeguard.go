@@ -4,7 +4,7 @@ import (
 	"context"
 
 	"github.com/palisade-docs/quire/internal/client/transaction"
-	orderinglease "github.com/palisade-docs/quire/internal/ordering/lease"
+	"github.com/palisade-docs/quire/internal/ordering/lease"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
@@ -31,9 +31,9 @@ func (t *Tx) sendUntilDecided(ctx context.Context) error {
 			TurnTicket: response.TurnTicket, GuardVersion: max(response.GuardVersion, previous.GuardVersion), GuardGroup: response.GuardGroup, HeldLease: previous.HeldLease,
 		}
 		if response.HasNewerWrite {
-			t.request.TurnHoldMs = min(2*previous.TurnHoldMs, uint32(orderinglease.MaxTerm.Milliseconds()))
+			t.request.TurnHoldMs = min(2*previous.TurnHoldMs, uint32(lease.MaxTerm.Milliseconds()))
 		}
-		stopRenewals := t.session.client.startLeaseRenewals(ctx, t.session.gateway, response.TurnTicket, nil, orderinglease.MaxHold)
+		stopRenewals := t.session.client.startLeaseRenewals(ctx, t.session.gateway, response.TurnTicket, nil, lease.MaxHold)
 		err = t.sendRequest(ctx)
 		stopRenewals()
 	}

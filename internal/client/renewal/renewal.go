@@ -1,8 +1,11 @@
-package quire
+// Package renewal extends the server's leases on the Go client's pins, holds and uploads. The server ends a lease
+// that is not renewed, so a lost renewal leaks nothing.
+package renewal
 
 import (
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -12,28 +15,41 @@ import (
 )
 
 const (
-	leaseRetryDelay = time.Second
+	// RetryDelay follows a failed request.
+	RetryDelay      = time.Second
 	minRenewalDelay = 10 * time.Millisecond
 	// renewalSlotCount bounds the renewals in flight, since leases that began together are due together.
 	// It must renew 125,000 pins within their lease of 60 s, which holds up to a round trip of 0.98 s.
 	renewalSlotCount = 2048
 )
 
-// renewFunc extends a lease on the server and returns its new duration. It must not reference the
-// lease, which could then never be garbage collected.
-type renewFunc func(ctx context.Context) (time.Duration, error)
+// Scheduler runs the renewals of one client.
+type Scheduler struct {
+	tasks       *lifetime.Group
+	slots       chan struct{}
+	finalErrors []error
+}
 
-// lease renews a pin or an upload until it is stopped or garbage collected, or the server refuses.
+// NewScheduler returns a Scheduler that abandons a lease after an error that matches one of finalErrors.
+func NewScheduler(tasks *lifetime.Group, finalErrors ...error) *Scheduler {
+	return &Scheduler{tasks: tasks, slots: make(chan struct{}, renewalSlotCount), finalErrors: finalErrors}
+}
+
+// RenewFunc extends a lease on the server and returns its new duration. It must not reference the
+// lease, which could then never be garbage collected.
+type RenewFunc func(ctx context.Context) (time.Duration, error)
+
+// Lease renews a pin or an upload until it is stopped or garbage collected, or the server refuses.
 // Between renewals it is only a timer.
-type lease struct {
+type Lease struct {
 	renewer *leaseRenewer
 }
 
 // leaseRenewer is the part of a lease that the timer keeps reachable.
 type leaseRenewer struct {
-	client *Client
-	owner  weak.Pointer[lease]
-	renew  renewFunc
+	scheduler *Scheduler
+	owner     weak.Pointer[Lease]
+	renew     RenewFunc
 	// isAwaited exempts the next renewal from renewalSlotCount.
 	isAwaited atomic.Bool
 
@@ -46,22 +62,22 @@ type leaseRenewer struct {
 	renewalDone <-chan struct{}
 }
 
-// startLease calls renew after delay, and again whenever a third of the lease has passed.
+// StartLease calls renew after delay, and again whenever a third of the lease has passed.
 // With a delay of 0 the caller awaits the first call, which therefore needs no renewal slot.
-func (c *Client) startLease(delay time.Duration, renew renewFunc) *lease {
-	renewer := &leaseRenewer{client: c, renew: renew}
+func (s *Scheduler) StartLease(delay time.Duration, renew RenewFunc) *Lease {
+	renewer := &leaseRenewer{scheduler: s, renew: renew}
 	renewer.isAwaited.Store(delay == 0)
-	owner := &lease{renewer: renewer}
+	owner := &Lease{renewer: renewer}
 	renewer.owner = weak.Make(owner)
 	renewer.mutex.Lock()
 	defer renewer.mutex.Unlock()
-	renewer.timer = time.AfterFunc(delay, func() { c.tasks.Start(renewer.runRenewal) })
+	renewer.timer = time.AfterFunc(delay, func() { s.tasks.Start(renewer.runRenewal) })
 	return owner
 }
 
-// stopRenewal ends the renewals and reports whether any was started. It waits up to timeout for one
+// StopRenewal ends the renewals and reports whether any was started. It waits up to timeout for one
 // that is in flight, and then cancels it. A nil lease is allowed.
-func (l *lease) stopRenewal(timeout time.Duration) (wasRenewed bool) {
+func (l *Lease) StopRenewal(timeout time.Duration) (wasRenewed bool) {
 	if l == nil {
 		return false
 	}
@@ -85,8 +101,8 @@ func (l *lease) stopRenewal(timeout time.Duration) (wasRenewed bool) {
 func (r *leaseRenewer) runRenewal(ctx context.Context) {
 	if !r.isAwaited.Swap(false) {
 		select {
-		case r.client.renewalSlots <- struct{}{}:
-			defer func() { <-r.client.renewalSlots }()
+		case r.scheduler.slots <- struct{}{}:
+			defer func() { <-r.scheduler.slots }()
 		case <-ctx.Done():
 			return
 		}
@@ -104,14 +120,13 @@ func (r *leaseRenewer) runRenewal(ctx context.Context) {
 	}
 
 	duration, err := r.renew(ctx)
-	delay := getRenewalDelay(duration)
+	delay := GetRenewalDelay(duration)
 	if err != nil {
 		// After a final refusal, the read or the commit that needs the lease reports the loss.
-		if errors.Is(err, ErrUploadExpired) || errors.Is(err, ErrSnapshotTooOld) || errors.Is(err, ErrInvalidArgument) ||
-			errors.Is(err, ErrPermissionDenied) || errors.Is(err, ErrUnauthenticated) || errors.Is(err, ErrTooLarge) {
+		if slices.ContainsFunc(r.scheduler.finalErrors, func(final error) bool { return errors.Is(err, final) }) {
 			return
 		}
-		delay = lifetime.AddJitter(leaseRetryDelay)
+		delay = lifetime.AddJitter(RetryDelay)
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -120,10 +135,7 @@ func (r *leaseRenewer) runRenewal(ctx context.Context) {
 	}
 }
 
-func getRenewalDelay(leaseDuration time.Duration) time.Duration {
+// GetRenewalDelay returns the time from one renewal to the next.
+func GetRenewalDelay(leaseDuration time.Duration) time.Duration {
 	return max(leaseDuration/3, minRenewalDelay)
-}
-
-func convertMilliseconds(milliseconds uint64) time.Duration {
-	return time.Duration(milliseconds) * time.Millisecond
 }
