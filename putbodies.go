@@ -118,3 +118,52 @@ func (t *Tx) uploadLargeBodies(ctx context.Context) error {
 	}
 	return uploaders.Wait()
 }
+
+// checkUploadPredecessors refuses an empty Upload whose reader has given its bytes to an Upload that is neither committed nor in writes.
+func checkUploadPredecessors(writes []write) error {
+	for _, next := range writes {
+		if next.put == nil || next.put.upload == nil {
+			continue
+		}
+		isCommitted := next.put.upload.isPredecessorCommitted
+		if isCommitted == nil || isCommitted.Load() || slices.ContainsFunc(writes, func(other write) bool {
+			return other.put != nil && other.put.upload != nil && other.put.upload.isCommitted == isCommitted
+		}) {
+			continue
+		}
+		return newError(CodeInvalidArgument, "the Upload for key %q is empty, and an Upload that is not committed has read the same reader; put that one, or pass ExpectSize(0)", next.key)
+	}
+	return nil
+}
+
+func markUploadsCommitted(writes []write) {
+	for _, next := range writes {
+		if next.put != nil && next.put.upload != nil && next.put.upload.isCommitted != nil {
+			next.put.upload.isCommitted.Store(true)
+		}
+	}
+}
+
+// uploadedKeys holds the keys at which the attempts of one Transact have put an Upload that is not empty.
+type uploadedKeys map[string]struct{}
+
+// checkAttempt refuses an empty Upload at such a key. The function has then uploaded from a stream that its earlier run exhausted.
+func (keys *uploadedKeys) checkAttempt(writes []write) (err error) {
+	for _, next := range writes {
+		if next.put == nil || next.put.upload == nil || next.put.upload.Size > 0 {
+			continue
+		}
+		if _, wasUploaded := (*keys)[next.key]; wasUploaded {
+			err = newError(CodeInvalidArgument, "the Upload for key %q is empty, unlike that of an earlier attempt; call Upload before Transact, or Put an empty body", next.key)
+		}
+	}
+	for _, next := range writes {
+		if next.put != nil && next.put.upload != nil && next.put.upload.Size > 0 {
+			if *keys == nil {
+				*keys = uploadedKeys{}
+			}
+			(*keys)[next.key] = struct{}{}
+		}
+	}
+	return err
+}

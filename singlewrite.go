@@ -5,6 +5,8 @@ import (
 	"context"
 	"io"
 	"os"
+
+	"github.com/palisade-docs/quire/internal/client/uploadsource"
 )
 
 // Put commits a transaction with one Tx.Put.
@@ -22,13 +24,13 @@ func (c *Client) PutStream(ctx context.Context, key string, body io.Reader, opti
 	if err := put.validateWrite(); err != nil {
 		return Result{}, err
 	}
-	source, err := openSource(body, checkpointPath)
+	source, err := uploadsource.OpenSource(body, checkpointPath)
 	if err != nil {
-		return Result{}, err
+		return Result{}, convertError(err)
 	}
-	source.refuseUncommittedRemainder()
+	source.RefuseUncommittedRemainder()
 	result, err := c.commitStream(ctx, put, source, checkpointPath)
-	source.endUpload(err)
+	source.EndUpload(err)
 	return result, err
 }
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/sha256"
 	"encoding"
+	"errors"
 	"hash"
 	"io"
 	"sync"
@@ -16,8 +17,10 @@ import (
 	"github.com/palisade-docs/quire/internal/base/contenttype"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/processor"
+	"github.com/palisade-docs/quire/internal/client/checkpointfile"
 	"github.com/palisade-docs/quire/internal/client/renewal"
 	"github.com/palisade-docs/quire/internal/client/routing"
+	"github.com/palisade-docs/quire/internal/client/uploadsource"
 	"github.com/palisade-docs/quire/internal/rpc/api"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
@@ -63,16 +66,16 @@ func (u *Upload) Release() {
 // is refused by later calls.
 func (c *Client) Upload(ctx context.Context, body io.Reader, options ...UploadOption) (*Upload, error) {
 	settings := applyOptions(options)
-	source, err := openSource(body, settings.checkpointPath)
+	source, err := uploadsource.OpenSource(body, settings.checkpointPath)
 	if err != nil {
-		return nil, err
+		return nil, convertError(err)
 	}
 	upload, err := c.uploadBody(ctx, source, settings)
 	if err != nil {
-		source.endUpload(err)
+		source.EndUpload(err)
 		return nil, err
 	}
-	source.endUncommittedUpload(upload, settings)
+	upload.isCommitted, upload.isPredecessorCommitted = source.EndUncommittedUpload(settings.expectedSize != nil)
 	return upload, nil
 }
 
@@ -86,10 +89,13 @@ func (c *Client) uploadBody(ctx context.Context, body io.Reader, options uploadO
 	state := &uploader{client: c, options: options, upload: &Upload{}, digest: sha256.New()}
 	if options.checkpointPath != "" {
 		var err error
-		if state.checkpoint, err = c.openCheckpoint(ctx, options.checkpointPath); err != nil {
+		if state.checkpoint, err = checkpointfile.OpenFile(options.checkpointPath); err != nil {
+			return nil, &Error{Code: CodeInvalidArgument, Message: "cannot use the checkpoint file: " + err.Error(), cause: err}
+		}
+		defer state.checkpoint.CloseFile()
+		if err := c.renewCheckpoint(ctx, state.checkpoint); err != nil {
 			return nil, err
 		}
-		defer state.checkpoint.closeFile()
 	}
 	err := state.sendParts(ctx, body)
 	if err == nil {
@@ -102,6 +108,26 @@ func (c *Client) uploadBody(ctx context.Context, body io.Reader, options uploadO
 	return state.upload, nil
 }
 
+// renewCheckpoint renews the lease of the parts of checkpoint, or discards them if they can no longer commit.
+func (c *Client) renewCheckpoint(ctx context.Context, checkpoint *checkpointfile.File) error {
+	request := checkpoint.BuildFinishRequest()
+	if len(request.Parts) == 0 {
+		return nil
+	}
+	// FinishUpload changes no state. It validates the signatures and the order of all parts.
+	_, err := sendRequest(ctx, c, &routing.Options{}, api.FinishUpload.Call, request)
+	if err == nil {
+		var response *quirev1.RenewUploadResponse
+		response, err = sendRequest(ctx, c, &routing.Options{}, api.RenewUpload.Call, &quirev1.RenewUploadRequest{HandleOrPart: request.Parts[0]})
+		checkpoint.LeaseMs = response.GetLeaseMs()
+	}
+	if errors.Is(err, ErrUploadExpired) || errors.Is(err, ErrInvalidArgument) || errors.Is(err, ErrChecksumMismatch) {
+		checkpoint.DiscardReusableParts()
+		return nil
+	}
+	return err
+}
+
 // uploader is the state of one call of Upload.
 type uploader struct {
 	client  *Client
@@ -112,7 +138,7 @@ type uploader struct {
 	parts    []*uploadedPart
 	progress atomic.Uint64
 
-	checkpoint *uploadCheckpoint
+	checkpoint *checkpointfile.File
 	// unrecordedParts are the sent parts that checkpoint lacks, in body order. checkpointMutex guards it.
 	checkpointMutex sync.Mutex
 	unrecordedParts []*uploadedPart
@@ -213,7 +239,7 @@ func (u *uploader) preparePart(data []byte) func(context.Context) error {
 	}
 	processor.HashInSteps(u.digest, data)
 	part.prefixDigest = u.digest.Sum(nil)
-	if response := u.checkpoint.reusePart(part.prefixDigest); response != nil {
+	if response := u.checkpoint.ReusePart(part.prefixDigest); response != nil {
 		u.completePart(part, part == first, response)
 		return func(context.Context) error { return nil }
 	}
@@ -249,7 +275,7 @@ func (u *uploader) completePart(part *uploadedPart, isFirst bool, response *quir
 	u.checkpointMutex.Lock()
 	defer u.checkpointMutex.Unlock()
 	for part.isStored = true; len(u.unrecordedParts) > 0 && u.unrecordedParts[0].isStored; u.unrecordedParts = u.unrecordedParts[1:] {
-		u.checkpoint.appendPart(u.unrecordedParts[0].prefixDigest, u.unrecordedParts[0].token)
+		u.checkpoint.AppendPart(u.unrecordedParts[0].prefixDigest, u.unrecordedParts[0].token)
 	}
 }
 

@@ -1,4 +1,4 @@
-// Checkpoint files of uploads. uploadcheckpoint.go of the Go client defines the format.
+// Checkpoint files of uploads. internal/client/checkpointfile defines the format.
 import type { FileHandle } from "node:fs/promises";
 
 import { QuireError } from "./errors.js";

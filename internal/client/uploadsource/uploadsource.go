@@ -1,4 +1,6 @@
-package quire
+// Package uploadsource keeps a repeated upload of the Go client from storing only the remainder of a reader
+// that an earlier call has advanced.
+package uploadsource
 
 import (
 	"crypto/sha256"
@@ -8,11 +10,11 @@ import (
 	"os"
 	"reflect"
 	"runtime"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"weak"
 
+	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/client/checkpointfile"
 )
 
@@ -39,8 +41,8 @@ type readerIdentity struct {
 	pointer    weak.Pointer[byte]
 }
 
-// uploadSource is the body of one call. Its Read fails for the remainder of a body that an earlier call has read.
-type uploadSource struct {
+// Source is the body of one call. Its Read fails for the remainder of a body that an earlier call has read.
+type Source struct {
 	body           io.Reader
 	checkpointPath string
 	// seeker is nil unless body has reported initialOffset.
@@ -57,12 +59,12 @@ type uploadSource struct {
 	hasData, hasEnded bool
 }
 
-// openSource refuses a body that an earlier call has advanced. After a success, the caller calls endUpload.
-func openSource(body io.Reader, checkpointPath string) (*uploadSource, error) {
+// OpenSource refuses a body that an earlier call has advanced. After a success, the caller calls EndUpload.
+func OpenSource(body io.Reader, checkpointPath string) (*Source, error) {
 	if body == nil {
-		return nil, newError(CodeInvalidArgument, "body is nil")
+		return nil, errcode.New(errcode.InvalidArgument, "body is nil")
 	}
-	source := &uploadSource{body: body, checkpointPath: checkpointPath}
+	source := &Source{body: body, checkpointPath: checkpointPath}
 	if seeker, isSeeker := body.(io.Seeker); isSeeker {
 		// The Seek of a pipe fails.
 		if offset, err := seeker.Seek(0, io.SeekCurrent); err == nil {
@@ -70,7 +72,7 @@ func openSource(body io.Reader, checkpointPath string) (*uploadSource, error) {
 		}
 	}
 	if offset := source.initialOffset; offset != 0 && checkpointPath != "" {
-		return nil, newError(CodeInvalidArgument, "body is at offset %d, but an upload with a checkpoint reads it from the start; seek to 0, or pass an io.SectionReader", offset)
+		return nil, errcode.New(errcode.InvalidArgument, "body is at offset %d, but an upload with a checkpoint reads it from the start; seek to 0, or pass an io.SectionReader", offset)
 	} else if offset != 0 {
 		source.emptyBodyErr = fmt.Errorf("it is at its end, offset %d; seek to its start, or pass an io.SectionReader", offset)
 	}
@@ -80,7 +82,7 @@ func openSource(body io.Reader, checkpointPath string) (*uploadSource, error) {
 		} else if isRepeated {
 			source.emptyBodyErr = errors.New("a failed call has read it, and could not rewind it; pass a new reader of the whole body")
 			if !earlier.(failedRead).isExhausted {
-				return nil, newError(CodeInvalidArgument, "cannot read the body: %v", source.emptyBodyErr)
+				return nil, errcode.New(errcode.InvalidArgument, "cannot read the body: %v", source.emptyBodyErr)
 			}
 		}
 	}
@@ -91,7 +93,7 @@ func openSource(body io.Reader, checkpointPath string) (*uploadSource, error) {
 }
 
 // loadCheckpointHistory recognizes a new wrapper around the body of an earlier call with the same checkpoint.
-func (s *uploadSource) loadCheckpointHistory() {
+func (s *Source) loadCheckpointHistory() {
 	info, err := os.Stat(s.checkpointPath)
 	if err != nil {
 		failedReads.Delete(s.checkpointPath)
@@ -105,7 +107,7 @@ func (s *uploadSource) loadCheckpointHistory() {
 	}
 }
 
-func (s *uploadSource) newMismatchError() error {
+func (s *Source) newMismatchError() error {
 	return fmt.Errorf("it cannot seek, and may be the remainder of the body of an earlier call with checkpoint %q; pass the whole body, or delete the checkpoint", s.checkpointPath)
 }
 
@@ -131,7 +133,7 @@ func findReaderPointer(value reflect.Value) *byte {
 	return nil
 }
 
-func (s *uploadSource) Read(buffer []byte) (int, error) {
+func (s *Source) Read(buffer []byte) (int, error) {
 	count, err := s.body.Read(buffer)
 	s.hasData, s.hasEnded = s.hasData || count > 0, err == io.EOF
 	if s.checkpointPath != "" {
@@ -149,8 +151,8 @@ func (s *uploadSource) Read(buffer []byte) (int, error) {
 	return count, err
 }
 
-// endUpload takes the error of the call. After one, it rewinds the body or records that it could not.
-func (s *uploadSource) endUpload(err error) {
+// EndUpload takes the error of the call. After one, it rewinds the body or records that it could not.
+func (s *Source) EndUpload(err error) {
 	if !s.hasData {
 		return
 	}
@@ -171,7 +173,7 @@ func (s *uploadSource) endUpload(err error) {
 	}
 }
 
-func (s *uploadSource) recordRead(read failedRead) {
+func (s *Source) recordRead(read failedRead) {
 	if identity, pointer := identifyReader(s.body); pointer != nil {
 		if _, wasRecorded := failedReads.Swap(identity, read); !wasRecorded {
 			runtime.AddCleanup(pointer, func(identity readerIdentity) { failedReads.Delete(identity) }, identity)
@@ -179,81 +181,33 @@ func (s *uploadSource) recordRead(read failedRead) {
 	}
 }
 
-// endUncommittedUpload replaces endUpload after a successful Client.Upload. It links an empty upload to the previous one of
+// EndUncommittedUpload replaces EndUpload after a successful Client.Upload. It links an empty upload to the previous one of
 // the same reader, since only the commit can tell the next member of a tar.Reader from a repetition after a conflict.
-func (s *uploadSource) endUncommittedUpload(upload *Upload, settings uploadOptions) {
+func (s *Source) EndUncommittedUpload(hasExpectedSize bool) (isCommitted, isPredecessorCommitted *atomic.Bool) {
 	switch {
 	case s.seeker != nil:
-		s.endUpload(nil)
+		s.EndUpload(nil)
 	case s.hasData:
-		upload.isCommitted = new(atomic.Bool)
-		s.recordRead(failedRead{isCommitted: upload.isCommitted})
+		isCommitted = new(atomic.Bool)
+		s.recordRead(failedRead{isCommitted: isCommitted})
 		failedReads.Delete(s.checkpointPath)
-	case settings.expectedSize == nil:
-		upload.isPredecessorCommitted = s.isPredecessorCommitted
+	case !hasExpectedSize:
+		isPredecessorCommitted = s.isPredecessorCommitted
 	}
+	return isCommitted, isPredecessorCommitted
 }
 
-// refuseUncommittedRemainder is for a call that commits the body by itself.
-func (s *uploadSource) refuseUncommittedRemainder() {
+// RefuseUncommittedRemainder is for a call that commits the body by itself.
+func (s *Source) RefuseUncommittedRemainder() {
 	if s.isPredecessorCommitted != nil && !s.isPredecessorCommitted.Load() {
 		s.emptyBodyErr = errors.New("an Upload that is not committed has read it; put that Upload, or Put an empty body")
 	}
 }
 
-// checkUploadPredecessors refuses an empty Upload whose reader has given its bytes to an Upload that is neither committed nor in writes.
-func checkUploadPredecessors(writes []write) error {
-	for _, next := range writes {
-		if next.put == nil || next.put.upload == nil {
-			continue
-		}
-		isCommitted := next.put.upload.isPredecessorCommitted
-		if isCommitted == nil || isCommitted.Load() || slices.ContainsFunc(writes, func(other write) bool {
-			return other.put != nil && other.put.upload != nil && other.put.upload.isCommitted == isCommitted
-		}) {
-			continue
-		}
-		return newError(CodeInvalidArgument, "the Upload for key %q is empty, and an Upload that is not committed has read the same reader; put that one, or pass ExpectSize(0)", next.key)
-	}
-	return nil
-}
-
-func markUploadsCommitted(writes []write) {
-	for _, next := range writes {
-		if next.put != nil && next.put.upload != nil && next.put.upload.isCommitted != nil {
-			next.put.upload.isCommitted.Store(true)
-		}
-	}
-}
-
-func (s *uploadSource) rewindBody() (isRewound bool) {
+func (s *Source) rewindBody() (isRewound bool) {
 	if s.seeker == nil {
 		return false
 	}
 	offset, err := s.seeker.Seek(s.initialOffset, io.SeekStart)
 	return err == nil && offset == s.initialOffset
-}
-
-// uploadedKeys holds the keys at which the attempts of one Transact have put an Upload that is not empty.
-type uploadedKeys map[string]struct{}
-
-// checkAttempt refuses an empty Upload at such a key. The function has then uploaded from a stream that its earlier run exhausted.
-func (keys *uploadedKeys) checkAttempt(writes []write) (err error) {
-	for _, next := range writes {
-		if next.put == nil || next.put.upload == nil || next.put.upload.Size > 0 {
-			continue
-		}
-		if _, wasUploaded := (*keys)[next.key]; wasUploaded {
-			err = newError(CodeInvalidArgument, "the Upload for key %q is empty, unlike that of an earlier attempt; call Upload before Transact, or Put an empty body", next.key)
-		}
-	}
-	for _, next := range writes {
-		if next.put != nil && next.put.upload != nil && next.put.upload.Size > 0 {
-			if *keys == nil {
-				*keys = uploadedKeys{}
-			}
-			(*keys)[next.key] = struct{}{}
-		}
-	}
-	return err
 }
