@@ -8,6 +8,7 @@ import (
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/object"
+	"github.com/palisade-docs/quire/internal/gateway/commit/pipeline"
 )
 
 const (
@@ -17,7 +18,7 @@ const (
 	// Other bodies go by reference, so that moving them is cheap.
 	maxInlineBodyBytes        = 32 << 10
 	maxInlineTransactionBytes = 256 << 10
-	// chunkTimeout bounds storing the chunks of a commit, plus storeTimeoutPerMiB for their size, so
+	// chunkTimeout bounds storing the chunks of a commit, plus pipeline.StoreTimeoutPerMiB for their size, so
 	// that a gateway that is cut off from the blob groups refuses within 5 s.
 	chunkTimeout = 4 * time.Second
 )
@@ -52,8 +53,8 @@ func (g *Gateway) placeBodies(ctx context.Context, attempt *commitAttempt, writt
 		body.content = nil
 	}
 	if len(chunked) > 0 {
-		defer startStage(ctx, g.metrics.chunkSeconds).stop()
-		ctx, cancel := context.WithTimeout(ctx, chunkTimeout+time.Duration(chunkedBytes>>20)*storeTimeoutPerMiB)
+		defer g.metrics.chunkSeconds.StartTimer(ctx).Stop()
+		ctx, cancel := context.WithTimeout(ctx, chunkTimeout+time.Duration(chunkedBytes>>20)*pipeline.StoreTimeoutPerMiB)
 		defer cancel()
 		epoch, err := g.getLeaseEpoch(ctx)
 		if err != nil {

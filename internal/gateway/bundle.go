@@ -5,11 +5,12 @@ import (
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/object"
+	"github.com/palisade-docs/quire/internal/gateway/commit/pipeline"
 	"github.com/palisade-docs/quire/internal/ordering/certifier"
 	"github.com/palisade-docs/quire/internal/ordering/feed"
 )
 
-func (g *Gateway) encodeCommit(attempt *commitAttempt, mutations []object.Mutation) (batchItem, error) {
+func (g *Gateway) encodeCommit(attempt *commitAttempt, mutations []object.Mutation) (pipeline.Item, error) {
 	record := &attempt.record
 	// keyBytes is an upper bound for all but the longest keys.
 	keyBytes, descriptorBytes := 0, 0
@@ -18,7 +19,7 @@ func (g *Gateway) encodeCommit(attempt *commitAttempt, mutations []object.Mutati
 		descriptorBytes += len(mutation.Descriptor)
 	}
 	if descriptorBytes > keyspace.MaxBundleBytes {
-		return batchItem{}, newBundleLimitError(descriptorBytes)
+		return pipeline.Item{}, newBundleLimitError(descriptorBytes)
 	}
 	fields := codec.AppendField(make(codec.Fields, 0, 64), object.TagPrincipal, attempt.principalName)
 	if moves := attempt.moves.Encoded; len(moves) > 0 {
@@ -27,20 +28,20 @@ func (g *Gateway) encodeCommit(attempt *commitAttempt, mutations []object.Mutati
 	if attempt.archive != nil {
 		fields = codec.AppendField(fields, object.TagArchive, attempt.archive)
 	}
-	item := batchItem{snapshot: record.Snapshot, bundle: feed.EncodeBundle(g.config.View.GetState().Map, mutations, fields)}
+	item := pipeline.Item{Snapshot: record.Snapshot, Bundle: feed.EncodeBundle(g.config.View.GetState().Map, mutations, fields)}
 	for _, mutation := range mutations {
 		if len(mutation.Descriptor) > 0 {
-			item.putBytes += len(mutation.Key) + len(mutation.Descriptor)
+			item.PutBytes += len(mutation.Key) + len(mutation.Descriptor)
 		}
 	}
-	if len(item.bundle) > keyspace.MaxBundleBytes {
-		return batchItem{}, newBundleLimitError(len(item.bundle))
+	if len(item.Bundle) > keyspace.MaxBundleBytes {
+		return pipeline.Item{}, newBundleLimitError(len(item.Bundle))
 	}
-	record.BundleHash = object.HashBundle(item.bundle)
-	item.record = certifier.AppendRecord(make([]byte, 0, keyBytes/2+768), record)
-	if len(item.record) > keyspace.MaxRecordBytes {
-		return batchItem{}, errcode.New(errcode.TooLarge, "the transaction's keys and ranges take %d bytes after prefix compression; the limit is %d",
-			len(item.record), keyspace.MaxRecordBytes)
+	record.BundleHash = object.HashBundle(item.Bundle)
+	item.Record = certifier.AppendRecord(make([]byte, 0, keyBytes/2+768), record)
+	if len(item.Record) > keyspace.MaxRecordBytes {
+		return pipeline.Item{}, errcode.New(errcode.TooLarge, "the transaction's keys and ranges take %d bytes after prefix compression; the limit is %d",
+			len(item.Record), keyspace.MaxRecordBytes)
 	}
 	return item, nil
 }

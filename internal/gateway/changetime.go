@@ -9,6 +9,7 @@ import (
 
 	"github.com/palisade-docs/quire/internal/base/object"
 	"github.com/palisade-docs/quire/internal/data/blob"
+	"github.com/palisade-docs/quire/internal/gateway/commit/pipeline"
 	"github.com/palisade-docs/quire/internal/ordering/sequencer"
 )
 
@@ -96,18 +97,18 @@ func (g *Gateway) submitMutations(ctx context.Context, attempt *commitAttempt, m
 		if err = cmp.Or(err, checkPrepareDeadline(ctx)); err != nil {
 			return err
 		}
-		if item.deadline = attempt.deadline; item.putBytes > 0 {
-			item.appendDeadline = attempt.changeTime.appendDeadline
+		if item.Deadline = attempt.deadline; item.PutBytes > 0 {
+			item.AppendDeadline = attempt.changeTime.appendDeadline
 		}
 		var expectedDuration time.Duration
-		if !hasEstimate && item.putBytes > 0 && len(item.bundle) >= minSampledBundleBytes {
+		if !hasEstimate && item.PutBytes > 0 && len(item.Bundle) >= minSampledBundleBytes {
 			expectedDuration = g.estimateStoreDuration(ctx, item)
 		}
 		if expectedDuration <= commitTimeout/2 {
 			if err = g.submitCommit(ctx, attempt, item); !attempt.deadline.IsZero() || !errors.Is(err, sequencer.ErrAppendRefused) {
 				return err
 			}
-			if len(item.bundle) > maxBatchBytes {
+			if len(item.Bundle) > pipeline.MaxBatchBytes {
 				expectedDuration = time.Since(startTime)
 			}
 		}
@@ -121,15 +122,15 @@ func (g *Gateway) submitMutations(ctx context.Context, attempt *commitAttempt, m
 
 // estimateStoreDuration times the storing of samples of the bundle of item, which no record names. It returns 0 after a failure.
 // The fastest sample counts, so that a stall of the links is not extrapolated.
-func (g *Gateway) estimateStoreDuration(ctx context.Context, item batchItem) time.Duration {
-	estimate, sampleBytes := getStoreTimeout(len(item.bundle)), len(item.bundle)/bundleSampleDivisor
-	ctx, cancel := context.WithTimeout(ctx, getStoreTimeout(maxSampleCount*sampleBytes))
+func (g *Gateway) estimateStoreDuration(ctx context.Context, item pipeline.Item) time.Duration {
+	estimate, sampleBytes := pipeline.GetStoreTimeout(len(item.Bundle)), len(item.Bundle)/bundleSampleDivisor
+	ctx, cancel := context.WithTimeout(ctx, pipeline.GetStoreTimeout(maxSampleCount*sampleBytes))
 	defer cancel()
 	for index := 0; index < maxSampleCount && estimate > commitTimeout/2; index++ {
 		startTime := time.Now()
 		if _, err := g.config.Blobs.PutBatch(ctx, blob.Batch{
-			Bundles:        [][]byte{item.bundle[index*sampleBytes:][:sampleBytes]},
-			NewestSnapshot: item.snapshot, PutBytes: item.putBytes / bundleSampleDivisor,
+			Bundles:        [][]byte{item.Bundle[index*sampleBytes:][:sampleBytes]},
+			NewestSnapshot: item.Snapshot, PutBytes: item.PutBytes / bundleSampleDivisor,
 		}); err != nil {
 			return 0
 		}

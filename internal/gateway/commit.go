@@ -9,6 +9,7 @@ import (
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/gateway/commit/pipeline"
 	"github.com/palisade-docs/quire/internal/ordering/certifier"
 	"github.com/palisade-docs/quire/internal/ordering/lease"
 	"github.com/palisade-docs/quire/internal/rpc/admission"
@@ -155,7 +156,7 @@ func (g *Gateway) certifyRequest(ctx context.Context, request *quirev1.CommitReq
 
 	if record.Snapshot < g.config.View.GetState().Watermarks.ConflictFloor {
 		// The floor never falls, so the certifier cannot commit this record, whatever its keys.
-		attempt.outcome, attempt.nextSnapshot, err = g.batcher.submit(batchItem{record: certifier.AppendRecord(nil, record), deadline: attempt.deadline})
+		attempt.outcome, attempt.nextSnapshot, err = g.batcher.SubmitItem(pipeline.Item{Record: certifier.AppendRecord(nil, record), Deadline: attempt.deadline})
 		return err
 	}
 	mutations, err := g.planCommit(ctx, attempt, writes)

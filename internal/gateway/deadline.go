@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
+	"github.com/palisade-docs/quire/internal/gateway/commit/pipeline"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
 
@@ -13,7 +14,7 @@ const (
 	// commitTimeout bounds a small commit. The timeouts of its stages add up to much more.
 	commitTimeout = 4800 * time.Millisecond
 	// prepareTimeout is the part of it before the commit joins a batch, which it cannot leave.
-	prepareTimeout = commitTimeout - storeTimeout - 300*time.Millisecond
+	prepareTimeout = commitTimeout - pipeline.StoreTimeout - 300*time.Millisecond
 	// largePrepareTimeout is that part of any other commit. It is twice the default conflict window.
 	largePrepareTimeout = time.Minute
 

@@ -45,7 +45,7 @@ func (g *Gateway) resolveTurns(ctx context.Context, request *quirev1.ResolveVers
 	if err := g.config.Sequencer.CheckIsolation(); err != nil {
 		return nil, err
 	}
-	defer startStage(ctx, g.metrics.snapshotSeconds).stop()
+	defer g.metrics.snapshotSeconds.StartTimer(ctx).Stop()
 	rounds := make([]sequencer.ReadRound, len(turns))
 	for index, asked := range request.Turns {
 		folder := keyspace.GetFolder(request.Keys[asked.GetKeyIndex()])

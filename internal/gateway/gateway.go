@@ -11,6 +11,7 @@ import (
 	"github.com/palisade-docs/quire/internal/cluster/tokentable"
 	"github.com/palisade-docs/quire/internal/data/blob"
 	"github.com/palisade-docs/quire/internal/data/shard"
+	"github.com/palisade-docs/quire/internal/gateway/commit/pipeline"
 	"github.com/palisade-docs/quire/internal/gateway/quota"
 	"github.com/palisade-docs/quire/internal/ordering/sequencer"
 	"github.com/palisade-docs/quire/internal/rpc/auth"
@@ -38,7 +39,7 @@ type Gateway struct {
 	config  Config
 	shards  shardReader
 	metrics *metrics
-	batcher *batcher
+	batcher *pipeline.Batcher
 	groups  writeGroups
 	queues
 	sealer *descriptorSealer
@@ -57,9 +58,10 @@ func New(config Config) *Gateway {
 	metrics := newMetrics(config.Metrics)
 	shards := shardReader{router: config.Shards, writes: &config.Sequencer.RecentWrites, view: config.View, cache: new(readCache)}
 	g := &Gateway{
-		config: config, shards: shards, metrics: metrics, batcher: newBatcher(config, metrics),
-		queues: newQueues(config.Metrics),
-		sealer: &descriptorSealer{getSecrets: config.GetSecrets},
+		config: config, shards: shards, metrics: metrics,
+		batcher: pipeline.NewBatcher(config.Blobs, config.Sequencer, config.Background, &metrics.pipeline),
+		queues:  newQueues(config.Metrics),
+		sealer:  &descriptorSealer{getSecrets: config.GetSecrets},
 	}
 	g.quotas = quota.NewEnforcer(config.NodeID, config.View, config.Sequencer, config.Shards, g.advanceVersion)
 	readAtVoterMethod.WithResponseAdmission().Handle(config.Server, g.handleReplicaRead)
@@ -80,7 +82,7 @@ func (g *Gateway) ChooseSnapshot(ctx context.Context, requested keyspace.Version
 	if requested != 0 && g.config.Sequencer.IsVersionConfirmed(requested) {
 		return requested, nil
 	}
-	defer startStage(ctx, g.metrics.snapshotSeconds).stop()
+	defer g.metrics.snapshotSeconds.StartTimer(ctx).Stop()
 	current, err := g.config.Sequencer.ReadVersion(ctx)
 	switch {
 	case err != nil || requested == 0:

@@ -5,6 +5,7 @@ import (
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/gateway/commit/pipeline"
 	"github.com/palisade-docs/quire/internal/ordering/certifier"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
 )
@@ -79,7 +80,7 @@ func (g *Gateway) ResolveOutcome(ctx context.Context, request *quirev1.ResolveOu
 		return nil, errcode.New(errcode.InvalidArgument, "snapshot is required to resolve id %q, which does not embed one", request.Id)
 	}
 	record := &certifier.Record{ID: certifier.NewTransactionID(getPrincipalName(ctx), request.Id), Snapshot: snapshot, IsResolve: true}
-	outcome, _, err := g.batcher.submit(batchItem{record: certifier.AppendRecord(nil, record)})
+	outcome, _, err := g.batcher.SubmitItem(pipeline.Item{Record: certifier.AppendRecord(nil, record)})
 	if err != nil {
 		return nil, err
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/object"
+	"github.com/palisade-docs/quire/internal/gateway/commit/pipeline"
 	"github.com/palisade-docs/quire/internal/ordering/certifier"
 	"github.com/palisade-docs/quire/internal/rpc/admission"
 	quirev1 "github.com/palisade-docs/quire/proto/quire/v1"
@@ -53,13 +54,13 @@ func (g *Gateway) ImportOutcomes(ctx context.Context, request *quirev1.ImportOut
 }
 
 func (g *Gateway) importOutcome(record *certifier.Record) error {
-	item := batchItem{snapshot: record.Snapshot}
+	item := pipeline.Item{Snapshot: record.Snapshot}
 	if !record.IsResolve {
-		item.bundle = object.AppendBundle(nil, nil, nil)
-		record.BundleHash = object.HashBundle(item.bundle)
+		item.Bundle = object.AppendBundle(nil, nil, nil)
+		record.BundleHash = object.HashBundle(item.Bundle)
 	}
-	item.record = certifier.AppendRecord(nil, record)
-	switch outcome, _, err := g.batcher.submit(item); {
+	item.Record = certifier.AppendRecord(nil, record)
+	switch outcome, _, err := g.batcher.SubmitItem(item); {
 	case err != nil || outcome.Status == certifier.StatusCommitted || outcome.Status == certifier.StatusAborted && record.IsResolve:
 		return err
 	case outcome.Status == certifier.StatusExpired && record.Snapshot == certifier.ExpiredImportSnapshot:

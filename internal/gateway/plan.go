@@ -69,7 +69,7 @@ func (g *Gateway) planCommit(ctx context.Context, attempt *commitAttempt, writes
 		shards: g.shards, snapshot: record.Snapshot, reads: reads,
 		states: make([]keyState, 0, 2*len(writes)), memory: memoryMeter{ctx: ctx},
 	}
-	timer := startStage(ctx, g.metrics.resolveSeconds)
+	timer := g.metrics.resolveSeconds.StartTimer(ctx)
 	if len(writes) == 1 && writes[0].past != nil {
 		attempt.revert = new(quirev1.RevertResult)
 		if err := (revertPlan{planner: p, write: writes[0], result: attempt.revert}).planWrites(ctx, g.pinRevertSource); err != nil {
@@ -89,7 +89,7 @@ func (g *Gateway) planCommit(ctx context.Context, attempt *commitAttempt, writes
 	if attempt.guard != nil {
 		attempt.guard.guardedKeys = p.listGuardedKeys(true)
 	}
-	timer.stop()
+	timer.Stop()
 
 	written := slices.DeleteFunc(p.states, func(state keyState) bool { return !state.isWritten })
 	slices.SortFunc(written, func(a, b keyState) int { return strings.Compare(a.key, b.key) })

@@ -87,9 +87,9 @@ func (g *Gateway) readSpeculatively(ctx context.Context, request *quirev1.ReadRe
 	round := g.config.Sequencer.BeginReadVersion()
 	memory := newReadMeter(ctx, request)
 	response, readErr := g.readMetered(ctx, memory, request, recent, false, false)
-	timer := startStage(ctx, g.metrics.snapshotSeconds)
+	timer := g.metrics.snapshotSeconds.StartTimer(ctx)
 	snapshot, err := round.WaitForVersion(ctx)
-	timer.stop()
+	timer.Stop()
 	switch {
 	case err != nil:
 		return nil, err
@@ -110,7 +110,7 @@ func (g *Gateway) readAtSnapshot(ctx context.Context, request *quirev1.ReadReque
 
 // readMetered is readAtSnapshot that charges its results to memory.
 func (g *Gateway) readMetered(ctx context.Context, memory *memoryMeter, request *quirev1.ReadRequest, snapshot keyspace.Version, isLocal, shouldSeal bool) (*quirev1.ReadResponse, error) {
-	defer startStage(ctx, g.metrics.readSeconds).stop()
+	defer g.metrics.readSeconds.StartTimer(ctx).Stop()
 	response := &quirev1.ReadResponse{Snapshot: snapshot, Lists: make([]*quirev1.ListResult, len(request.Lists))}
 	g.addRoutingHints(response)
 	// Task i is listing i, and the last task is all the gets.

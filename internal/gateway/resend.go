@@ -9,6 +9,7 @@ import (
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
 	"github.com/palisade-docs/quire/internal/base/object"
+	"github.com/palisade-docs/quire/internal/gateway/commit/pipeline"
 	"github.com/palisade-docs/quire/internal/gateway/gatewaypb"
 	"github.com/palisade-docs/quire/internal/gateway/writedigest"
 	"github.com/palisade-docs/quire/internal/ordering/certifier"
@@ -64,7 +65,7 @@ func (g *Gateway) replaceRefusal(ctx context.Context, id string, attempt *commit
 	}
 	if isTransient {
 		var cancel context.CancelFunc
-		ctx, cancel = context.WithDeadline(ctx, selectEarlierDeadline(attempt.deadline, time.Now().Add(transientLookupTimeout)))
+		ctx, cancel = context.WithDeadline(ctx, pipeline.SelectEarlierDeadline(attempt.deadline, time.Now().Add(transientLookupTimeout)))
 		defer cancel()
 	}
 	switch outcome, err := g.config.Sequencer.LookupOutcome(ctx, certifier.NewTransactionID(getPrincipalName(ctx), id)); {

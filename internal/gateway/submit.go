@@ -10,6 +10,7 @@ import (
 	"github.com/palisade-docs/quire/internal/base/release"
 	"github.com/palisade-docs/quire/internal/base/tracing"
 	"github.com/palisade-docs/quire/internal/cluster/topology"
+	"github.com/palisade-docs/quire/internal/gateway/commit/pipeline"
 	"github.com/palisade-docs/quire/internal/ordering/certifier"
 	"github.com/palisade-docs/quire/internal/ordering/sequencer"
 )
@@ -18,16 +19,16 @@ import (
 const maxMaskedKeyCount = 64
 
 // submitCommit sets the outcome of attempt, and those of the members of its write group.
-func (g *Gateway) submitCommit(ctx context.Context, attempt *commitAttempt, item batchItem) (err error) {
-	item.trace = tracing.GetTrace(ctx)
+func (g *Gateway) submitCommit(ctx context.Context, attempt *commitAttempt, item pipeline.Item) (err error) {
+	item.Trace = tracing.GetTrace(ctx)
 	if attempt.group.GetIndex() > 0 {
-		defer item.trace.StartSpan("gateway.write_group").End()
+		defer item.Trace.StartSpan("gateway.write_group").End()
 		attempt.outcome, attempt.nextSnapshot, err = g.submitFollower(attempt, item)
 		return err
 	}
 	followers := g.groups.collectFollowers(attempt, item)
-	item.addFollowers(&attempt.record, followers)
-	decision := g.decideItem(ctx, attempt, g.batcher.addItem(item))
+	addFollowers(&item, &attempt.record, followers)
+	decision := g.decideItem(ctx, attempt, g.batcher.AddItem(item))
 	for index, follower := range followers {
 		follower.decision, follower.entryIndex = decision, 1+index
 		follower.decided <- true
@@ -39,16 +40,16 @@ func (g *Gateway) submitCommit(ctx context.Context, attempt *commitAttempt, item
 }
 
 // decideItem checks the destinations of attempt while its batch is stored, and proposes its record until nothing keeps it out of the log.
-func (g *Gateway) decideItem(ctx context.Context, attempt *commitAttempt, stored *storedItem) (decision sequencer.Decision) {
+func (g *Gateway) decideItem(ctx context.Context, attempt *commitAttempt, stored *pipeline.StoredItem) (decision sequencer.Decision) {
 	stored.FolderLeaseID, stored.RangeLeaseID = attempt.turnTicket, attempt.lease.ticket
 	for err := g.checkDestinations(ctx, attempt, &stored.Item); ; {
 		if err != nil {
 			// The request's memory covers the bundle until then.
-			<-stored.batch.stored
+			stored.WaitUntilStored()
 			return sequencer.Decision{Err: err}
 		}
-		decision = g.batcher.proposeItem(stored)
-		if attempt.isContended = attempt.isContended || stored.wasHeld; decision.Err != nil {
+		decision = g.batcher.ProposeItem(stored)
+		if attempt.isContended = attempt.isContended || stored.WasHeld; decision.Err != nil {
 			return decision
 		}
 		status := decision.Outcomes[0].Status
@@ -85,9 +86,9 @@ func (g *Gateway) checkDestinations(ctx context.Context, attempt *commitAttempt,
 	if topology.GetClusterVersion(g.config.View.GetState().Map.ClusterMap) < release.ClusterVersion7 {
 		return g.checkDestinationsExactly(ctx, attempt)
 	}
-	timer, memory := startStage(ctx, g.metrics.absenceSeconds), memoryMeter{ctx: ctx}
+	timer, memory := g.metrics.absenceSeconds.StartTimer(ctx), memoryMeter{ctx: ctx}
 	entries, version, err := g.config.Shards.GetAtAppliedVersion(ctx, record.Snapshot, keys, memory.chargeAllocatedBytes)
-	if timer.stop(); errcode.Has(err, errcode.Unavailable) || errcode.Has(err, errcode.Overloaded) {
+	if timer.Stop(); errcode.Has(err, errcode.Unavailable) || errcode.Has(err, errcode.Overloaded) {
 		return err
 	} else if err != nil || slices.ContainsFunc(entries, object.Entry.Exists) {
 		return g.checkDestinationsExactly(ctx, attempt)
@@ -99,6 +100,6 @@ func (g *Gateway) checkDestinations(ctx context.Context, attempt *commitAttempt,
 }
 
 func (g *Gateway) checkDestinationsExactly(ctx context.Context, attempt *commitAttempt) error {
-	defer startStage(ctx, g.metrics.exactAbsenceSeconds).stop()
+	defer g.metrics.exactAbsenceSeconds.StartTimer(ctx).Stop()
 	return cmp.Or(checkAbsence(ctx, g.shards, attempt.record.Snapshot, sortDistinct(attempt.planner.uncheckedKeys)), checkPrepareDeadline(ctx))
 }

@@ -49,7 +49,7 @@ func (r *turnReader) readEarly(ctx context.Context) {
 // readAtExpectedVersion waits at the replicas while the previous holder's record is replicated. It reports whether they have
 // reached version in the usual time.
 func (r *turnReader) readAtExpectedVersion(ctx context.Context, version keyspace.Version) bool {
-	ctx, cancel := context.WithTimeout(ctx, max(r.gateway.batcher.duration.GetMean(), r.gateway.expectedReadHedger.GetDelay()+hedge.MinDelay))
+	ctx, cancel := context.WithTimeout(ctx, max(r.gateway.batcher.GetMeanDuration(), r.gateway.expectedReadHedger.GetDelay()+hedge.MinDelay))
 	defer cancel()
 	if r.callReplicas(ctx, &r.gateway.expectedReadHedger, version); r.err != nil {
 		r.response, r.err = nil, nil
@@ -86,7 +86,7 @@ func (r *turnReader) readAtSnapshot(ctx context.Context, snapshot keyspace.Versi
 }
 
 func (r *turnReader) callReplicas(ctx context.Context, hedger *hedge.Hedger, minVersion keyspace.Version) {
-	defer startStage(ctx, r.gateway.metrics.readSeconds).stop()
+	defer r.gateway.metrics.readSeconds.StartTimer(ctx).Stop()
 	request := &gatewaypb.ReplicaReadRequest{Gets: r.request.Gets, Lists: r.request.Lists, MinVersion: minVersion, Principal: getPrincipalName(ctx)}
 	r.memory.freeAllBytes()
 	r.response, r.err = shard.CallReplicas(ctx, r.gateway.config.Shards, hedger, r.request.Lists[0].Prefix, func(ctx context.Context, peer *transport.Peer) (*quirev1.ReadResponse, error) {

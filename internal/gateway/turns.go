@@ -115,16 +115,16 @@ func (g *Gateway) readInTurn(ctx context.Context, request *quirev1.ReadRequest) 
 }
 
 func (g *Gateway) waitForRound(ctx context.Context, round sequencer.ReadRound) (sequencer.FolderGrant, error) {
-	defer startStage(ctx, g.metrics.snapshotSeconds).stop()
+	defer g.metrics.snapshotSeconds.StartTimer(ctx).Stop()
 	return round.WaitForGrant(ctx)
 }
 
 // waitForFolder returns grant after a wait of up to timeout in the folder's queue.
 func (g *Gateway) waitForFolder(ctx context.Context, turn *sequencerpb.FolderRequest, grant sequencer.FolderGrant, timeout time.Duration) (sequencer.FolderGrant, error) {
-	timer := startStage(ctx, g.metrics.turnSeconds)
-	defer timer.stop()
+	timer := g.metrics.turnSeconds.StartTimer(ctx)
+	defer timer.Stop()
 	grant, err := g.config.Sequencer.AwaitFolderLease(ctx, turn, grant, timeout)
-	g.Statistics.RecordTurnWait(turn.Folder, time.Since(timer.startedAt), grant.State != lease.FolderWaiting)
+	g.Statistics.RecordTurnWait(turn.Folder, time.Since(timer.StartTime), grant.State != lease.FolderWaiting)
 	return grant, err
 }
 

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/keyspace"
+	"github.com/palisade-docs/quire/internal/gateway/commit/pipeline"
 	"github.com/palisade-docs/quire/internal/ordering/certifier"
 	"github.com/palisade-docs/quire/internal/ordering/sequencer"
 	"github.com/palisade-docs/quire/internal/rpc/api"
@@ -34,7 +35,7 @@ type writeGroup struct {
 
 type groupMember struct {
 	attempt *commitAttempt
-	item    batchItem
+	item    pipeline.Item
 	// decided receives one value: true once the fields below are set, or false if the member is in no log entry.
 	decided    chan bool
 	decision   sequencer.Decision
@@ -104,13 +105,13 @@ func (w *writeGroups) openGroup(id uint64, size int) *writeGroup {
 // selectFollowers returns the longest chain after leader that fits a batch, and releases the other members.
 func (g *writeGroup) selectFollowers(leader *groupMember) []*groupMember {
 	<-g.closed
-	first, byteCount, endIndex := &leader.attempt.record, len(leader.item.record)+len(leader.item.bundle), 1
+	first, byteCount, endIndex := &leader.attempt.record, len(leader.item.Record)+len(leader.item.Bundle), 1
 	for ; endIndex < len(g.members) && g.members[endIndex] != nil; endIndex++ {
 		member := g.members[endIndex]
 		record := &member.attempt.record
-		if byteCount += len(member.item.record) + len(member.item.bundle); byteCount > maxBatchBytes || len(member.attempt.planner.uncheckedKeys) > 0 ||
+		if byteCount += len(member.item.Record) + len(member.item.Bundle); byteCount > pipeline.MaxBatchBytes || len(member.attempt.planner.uncheckedKeys) > 0 ||
 			record.Snapshot != first.Snapshot || !slices.Equal(listOverwrittenReads(record), listOverwrittenReads(first)) ||
-			!slices.Equal(record.WriteKeys, first.WriteKeys) || !certifier.EncodedRecord(member.item.record).MarkChained() {
+			!slices.Equal(record.WriteKeys, first.WriteKeys) || !certifier.EncodedRecord(member.item.Record).MarkChained() {
 			break
 		}
 	}
@@ -126,19 +127,19 @@ func listOverwrittenReads(record *certifier.Record) []string {
 }
 
 // addFollowers chains followers to item. Its record then validates their reads too, since a chained record cannot.
-func (item *batchItem) addFollowers(record *certifier.Record, followers []*groupMember) {
+func addFollowers(item *pipeline.Item, record *certifier.Record, followers []*groupMember) {
 	for _, follower := range followers {
-		item.followers, record.ReadKeys = append(item.followers, follower.item), append(record.ReadKeys, follower.attempt.record.ReadKeys...)
+		item.Followers, record.ReadKeys = append(item.Followers, follower.item), append(record.ReadKeys, follower.attempt.record.ReadKeys...)
 		record.ReadRanges = keyspace.RangeSet(record.ReadRanges).Union(follower.attempt.record.ReadRanges)
 	}
 	if len(followers) > 0 {
 		record.ReadKeys = sortDistinct(record.ReadKeys)
-		item.record = certifier.AppendRecord(nil, record)
+		item.Record = certifier.AppendRecord(nil, record)
 	}
 }
 
 // collectFollowers returns the members that the first commit of a write group submits with its item, or none without a group.
-func (w *writeGroups) collectFollowers(attempt *commitAttempt, item batchItem) []*groupMember {
+func (w *writeGroups) collectFollowers(attempt *commitAttempt, item pipeline.Item) []*groupMember {
 	if attempt.group == nil {
 		return nil
 	}
@@ -150,10 +151,10 @@ func (w *writeGroups) collectFollowers(attempt *commitAttempt, item batchItem) [
 }
 
 // submitFollower waits for the first member of the group to submit item, and otherwise logs an abort.
-func (g *Gateway) submitFollower(attempt *commitAttempt, item batchItem) (certifier.Outcome, keyspace.Version, error) {
+func (g *Gateway) submitFollower(attempt *commitAttempt, item pipeline.Item) (certifier.Outcome, keyspace.Version, error) {
 	member := &groupMember{attempt: attempt, item: item, decided: make(chan bool, 1)}
 	if g.groups.addMember(attempt.group, member) != nil && <-member.decided {
-		return getOutcome(member.decision, member.entryIndex)
+		return pipeline.GetOutcome(member.decision, member.entryIndex)
 	}
 	return g.resolveAttempt(attempt)
 }
@@ -161,5 +162,5 @@ func (g *Gateway) submitFollower(attempt *commitAttempt, item batchItem) (certif
 // resolveAttempt logs an abort for attempt, unless it has a decision.
 func (g *Gateway) resolveAttempt(attempt *commitAttempt) (certifier.Outcome, keyspace.Version, error) {
 	record := certifier.Record{ID: attempt.record.ID, Snapshot: attempt.record.Snapshot, IsResolve: true}
-	return g.batcher.submit(batchItem{record: certifier.AppendRecord(nil, &record), deadline: attempt.deadline})
+	return g.batcher.SubmitItem(pipeline.Item{Record: certifier.AppendRecord(nil, &record), Deadline: attempt.deadline})
 }

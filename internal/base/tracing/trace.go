@@ -160,3 +160,28 @@ func (g *Group) Attach(ctx context.Context) context.Context { return g.shared.At
 
 // Finish drops the later spans, such as those of the calls that outlast a quorum, for which no member waits.
 func (g *Group) Finish() { g.shared.Finish("") }
+
+// MeteredStage is observed in a histogram for every request, and is a span of the traced ones.
+type MeteredStage struct {
+	ObserveSeconds func(float64)
+	SpanName       string
+}
+
+// StageTimer measures one pass through a MeteredStage.
+type StageTimer struct {
+	stage     MeteredStage
+	trace     *Trace
+	StartTime time.Time
+}
+
+// StartTimer uses the trace of ctx, if any.
+func (s MeteredStage) StartTimer(ctx context.Context) StageTimer {
+	return StageTimer{s, GetTrace(ctx), time.Now()}
+}
+
+// Stop records the duration.
+func (t StageTimer) Stop() {
+	now := time.Now()
+	t.stage.ObserveSeconds(now.Sub(t.StartTime).Seconds())
+	t.trace.AddSpan(t.stage.SpanName, t.StartTime, now)
+}

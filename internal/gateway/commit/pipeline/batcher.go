@@ -1,10 +1,16 @@
-package gateway
+// Package pipeline stores the bundles of a gateway's concurrent commits together (batcher.go), and then proposes their
+// records to the leader together (proposer.go). The caller checks a commit between AddItem and ProposeItem.
+//
+// No record is proposed before its bundle is synced on a write quorum, or before its call of ProposeItem.
+package pipeline
 
 import (
 	"context"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/palisade-docs/quire/internal/base/errcode"
 	"github.com/palisade-docs/quire/internal/base/keyspace"
@@ -23,28 +29,29 @@ const (
 	// maxPendingBatches is how many batches may be stored or proposed at once. While the leader is slow
 	// or absent the batches therefore grow, and a new leader gets a bounded number of them.
 	maxPendingBatches = 16
-	// A commit above maxBatchBytes is a batch of its own, and only one such is stored at a time.
-	maxBatchBytes = 1 << 20
-	// storeTimeout bounds queueing and storing a batch, plus storeTimeoutPerMiB for its size.
-	storeTimeout       = 2 * time.Second
-	storeTimeoutPerMiB = 250 * time.Millisecond
+	// MaxBatchBytes bounds a batch. A larger commit is a batch of its own, and only one such is stored at a time.
+	MaxBatchBytes = 1 << 20
+	// StoreTimeout bounds queueing and storing a batch, plus StoreTimeoutPerMiB for its size.
+	StoreTimeout = 2 * time.Second
+	// StoreTimeoutPerMiB also applies to chunks.
+	StoreTimeoutPerMiB = 250 * time.Millisecond
 )
 
-// batchItem is one encoded transaction.
-type batchItem struct {
-	snapshot keyspace.Version
-	// bundle is nil for a record that cannot commit.
-	record, bundle []byte
-	// putBytes is this commit's part of blob.Batch.PutBytes.
-	putBytes int
-	// deadline is zero for a commit that is not small.
-	deadline time.Time
-	// appendDeadline is that of sequencer.Client.Certify.
-	appendDeadline time.Time
-	// followers are chained records. They directly follow the item in its batch and in its log entry.
-	followers []batchItem
-	// trace may be nil.
-	trace *tracing.Trace
+// Item is one encoded transaction.
+type Item struct {
+	Snapshot keyspace.Version
+	// Bundle is nil for a record that cannot commit.
+	Record, Bundle []byte
+	// PutBytes is this commit's part of blob.Batch.PutBytes.
+	PutBytes int
+	// Deadline is zero for a commit that is not small.
+	Deadline time.Time
+	// AppendDeadline is that of sequencer.Client.Certify.
+	AppendDeadline time.Time
+	// Followers are chained records. They directly follow the item in its batch and in its log entry.
+	Followers []Item
+	// Trace may be nil.
+	Trace *tracing.Trace
 }
 
 // commitBatch is the transactions whose bundles are stored together.
@@ -57,21 +64,27 @@ type commitBatch struct {
 	storeTime time.Time
 	ref       object.BatchRef
 	storeErr  error
-	// ready has the members whose checks have ended before storeTime. batcher.mutex guards both.
-	ready []*storedItem
+	// ready has the members whose checks have ended before storeTime. Batcher.mutex guards both.
+	ready []*StoredItem
 	// done is closed when their proposal has ended.
 	done chan struct{}
 }
 
-// batcher stores the bundles of concurrent commits together, and then has their records proposed together.
-type batcher struct {
+// Metrics are those of a Batcher.
+type Metrics struct {
+	QueueSeconds, BundleSeconds, CertifySeconds tracing.MeteredStage
+	BatchRecords                                prometheus.Observer
+	LateCount, HeldCount                        prometheus.Counter
+}
+
+// Batcher stores the bundles of concurrent commits together, and then has their records proposed together.
+type Batcher struct {
 	blobs           *blob.Client
 	proposer        *proposer
 	background      throttle.Budget
-	metrics         *metrics
+	metrics         *Metrics
 	slots, bulkSlot chan struct{}
-	// duration is the time to store and certify a batch.
-	duration pacing.MeanDuration
+	duration        pacing.MeanDuration
 	// storingCount counts the batches whose proposal is yet to be sent.
 	storingCount atomic.Int64
 
@@ -82,41 +95,43 @@ type batcher struct {
 	latest pacing.Batch
 }
 
-func newBatcher(config Config, metrics *metrics) *batcher {
-	return &batcher{
-		blobs: config.Blobs, proposer: newProposer(config.Sequencer, metrics), background: config.Background, metrics: metrics,
-		slots: make(chan struct{}, maxPendingBatches), bulkSlot: make(chan struct{}, 1),
+// NewBatcher reports the duration of each batch to background.
+func NewBatcher(blobs *blob.Client, leader *sequencer.Client, background throttle.Budget, metrics *Metrics) *Batcher {
+	return &Batcher{
+		blobs: blobs, background: background, metrics: metrics,
+		proposer: &proposer{sequencer: leader, metrics: metrics, lateSlots: make(chan struct{}, maxLateProposalCount)},
+		slots:    make(chan struct{}, maxPendingBatches), bulkSlot: make(chan struct{}, 1),
 	}
 }
 
-// submit returns the outcome of an item that needs no checks, and the version after its log entry. It takes no
+// SubmitItem returns the outcome of an item that needs no checks, and the version after its log entry. It takes no
 // context: a batch serves many callers, and every step of it has a timeout.
-func (b *batcher) submit(item batchItem) (certifier.Outcome, keyspace.Version, error) {
-	if item.bundle == nil {
-		return getOutcome(b.proposeItem(newStoredItem(item)), 0)
+func (b *Batcher) SubmitItem(item Item) (certifier.Outcome, keyspace.Version, error) {
+	if item.Bundle == nil {
+		return GetOutcome(b.ProposeItem(newStoredItem(item)), 0)
 	}
-	return getOutcome(b.proposeItem(b.addItem(item)), 0)
+	return GetOutcome(b.ProposeItem(b.AddItem(item)), 0)
 }
 
-// addItem adds the bundles of item to the open batch. It does not block.
-func (b *batcher) addItem(item batchItem) *storedItem {
+// AddItem adds the bundles of item to the open batch. It does not block.
+func (b *Batcher) AddItem(item Item) *StoredItem {
 	stored := newStoredItem(item)
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	batch := b.open
-	if batch == nil || batch.byteCount+stored.byteCount > maxBatchBytes {
+	if batch == nil || batch.byteCount+stored.byteCount > MaxBatchBytes {
 		batch = b.openBatch(stored.byteCount)
 	}
 	stored.batch, stored.addTime, stored.Run.FirstIndex = batch, time.Now(), uint32(len(batch.bundles.Bundles))
 	batch.addBundles(&item)
-	batch.traces.AddMember(item.trace)
+	batch.traces.AddMember(item.Trace)
 	batch.byteCount += stored.byteCount
 	return stored
 }
 
-// proposeItem returns the decision of stored, which is proposed with its batch. If that has gone ahead, it joins the
+// ProposeItem returns the decision of stored, which is proposed with its batch. If that has gone ahead, it joins the
 // proposal of the next one, provided that is due soon.
-func (b *batcher) proposeItem(stored *storedItem) sequencer.Decision {
+func (b *Batcher) ProposeItem(stored *StoredItem) sequencer.Decision {
 	batch := stored.batch
 	b.mutex.Lock()
 	isLate := batch == nil || !batch.storeTime.IsZero()
@@ -125,7 +140,7 @@ func (b *batcher) proposeItem(stored *storedItem) sequencer.Decision {
 	}
 	if b.mutex.Unlock(); isLate {
 		defer stored.trace.StartSpan("gateway.late_proposal").End()
-		b.metrics.lateCount.Inc()
+		b.metrics.LateCount.Inc()
 		b.proposer.sendLateItem(stored, b.duration.StretchInterval(b.getSpacing())*time.Duration(min(b.storingCount.Load(), 1)))
 		return b.proposer.waitForDecision(stored)
 	}
@@ -138,17 +153,17 @@ func (b *batcher) proposeItem(stored *storedItem) sequencer.Decision {
 	return decision
 }
 
-func (c *commitBatch) addBundles(item *batchItem) {
-	c.bundles.Bundles = append(c.bundles.Bundles, item.bundle)
-	c.bundles.NewestSnapshot = max(c.bundles.NewestSnapshot, item.snapshot)
-	c.bundles.PutBytes += item.putBytes
-	for index := range item.followers {
-		c.addBundles(&item.followers[index])
+func (c *commitBatch) addBundles(item *Item) {
+	c.bundles.Bundles = append(c.bundles.Bundles, item.Bundle)
+	c.bundles.NewestSnapshot = max(c.bundles.NewestSnapshot, item.Snapshot)
+	c.bundles.PutBytes += item.PutBytes
+	for index := range item.Followers {
+		c.addBundles(&item.Followers[index])
 	}
 }
 
 // openBatch starts a batch for an item of firstItemBytes. It requires the mutex, for which that batch waits.
-func (b *batcher) openBatch(firstItemBytes int) *commitBatch {
+func (b *Batcher) openBatch(firstItemBytes int) *commitBatch {
 	capacity := b.latest.Size + b.latest.Size/4
 	batch := &commitBatch{
 		bundles: blob.Batch{Bundles: make([][]byte, 0, capacity)},
@@ -158,7 +173,7 @@ func (b *batcher) openBatch(firstItemBytes int) *commitBatch {
 	if b.open == nil {
 		previous = b.latest
 	}
-	if firstItemBytes <= maxBatchBytes {
+	if firstItemBytes <= MaxBatchBytes {
 		b.open = batch
 	}
 	b.storingCount.Add(1)
@@ -170,18 +185,22 @@ func (b *batcher) openBatch(firstItemBytes int) *commitBatch {
 	return batch
 }
 
-func (b *batcher) getSpacing() pacing.Spacing { return b.proposer.sequencer.GetSpacing(batchInterval) }
+// GetMeanDuration returns the recent time to store and certify a batch.
+func (b *Batcher) GetMeanDuration() time.Duration { return b.duration.GetMean() }
 
-func getStoreTimeout(byteCount int) time.Duration {
-	return storeTimeout + time.Duration(byteCount>>20)*storeTimeoutPerMiB
+func (b *Batcher) getSpacing() pacing.Spacing { return b.proposer.sequencer.GetSpacing(batchInterval) }
+
+// GetStoreTimeout returns the timeout of a batch of byteCount.
+func GetStoreTimeout(byteCount int) time.Duration {
+	return StoreTimeout + time.Duration(byteCount>>20)*StoreTimeoutPerMiB
 }
 
-func (b *batcher) runBatch(batch *commitBatch, firstItemBytes int) {
+func (b *Batcher) runBatch(batch *commitBatch, firstItemBytes int) {
 	startTime := time.Now()
-	ctx, cancel := context.WithTimeout(context.Background(), getStoreTimeout(firstItemBytes))
+	ctx, cancel := context.WithTimeout(context.Background(), GetStoreTimeout(firstItemBytes))
 	defer cancel()
 	slots := b.slots
-	if firstItemBytes > maxBatchBytes {
+	if firstItemBytes > MaxBatchBytes {
 		slots = b.bulkSlot
 	}
 	batch.storeErr = b.closeBatch(ctx, batch, slots)
@@ -203,14 +222,14 @@ func (b *batcher) runBatch(batch *commitBatch, firstItemBytes int) {
 }
 
 // closeBatch takes one of slots, unless it returns an error, and closes the batch in either case.
-func (b *batcher) closeBatch(ctx context.Context, batch *commitBatch, slots chan struct{}) (err error) {
-	timer := startStage(ctx, b.metrics.queueSeconds)
+func (b *Batcher) closeBatch(ctx context.Context, batch *commitBatch, slots chan struct{}) (err error) {
+	timer := b.metrics.QueueSeconds.StartTimer(ctx)
 	select {
 	case slots <- struct{}{}:
 	case <-ctx.Done():
 		err = b.proposer.newSlotTimeoutError()
 	}
-	timer.stop()
+	timer.Stop()
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	if b.open == batch {
@@ -220,8 +239,8 @@ func (b *batcher) closeBatch(ctx context.Context, batch *commitBatch, slots chan
 }
 
 // storeBundles syncs bundles on a write quorum.
-func (b *batcher) storeBundles(ctx context.Context, bundles blob.Batch) (object.BatchRef, error) {
-	defer startStage(ctx, b.metrics.bundleSeconds).stop()
+func (b *Batcher) storeBundles(ctx context.Context, bundles blob.Batch) (object.BatchRef, error) {
+	defer b.metrics.BundleSeconds.StartTimer(ctx).Stop()
 	ref, err := b.blobs.PutBatch(ctx, bundles)
 	if err != nil && !errcode.Has(err, errcode.NoSpace) {
 		// No record was proposed, so whatever went wrong, the request had no effect.

@@ -1,4 +1,4 @@
-package gateway
+package pipeline
 
 import (
 	"context"
@@ -15,10 +15,10 @@ import (
 // maxLateProposalCount bounds the proposals in flight that no batch has sent.
 const maxLateProposalCount = 16
 
-// storedItem is the records of a batchItem and its followers.
-type storedItem struct {
+// StoredItem is the records of an Item and its followers.
+type StoredItem struct {
 	sequencer.Item
-	// byteCount includes the bundles. It exceeds maxBatchBytes for an item that must share no batch or proposal.
+	// byteCount includes the bundles. It exceeds MaxBatchBytes for an item that must share no batch or proposal.
 	byteCount                int
 	deadline, appendDeadline time.Time
 	// trace may be nil.
@@ -30,25 +30,28 @@ type storedItem struct {
 	proposal *proposal
 	index    int
 	err      error
-	// wasHeld reports that a folder lease has delayed the record.
-	wasHeld bool
+	// WasHeld reports that a folder lease has delayed the record.
+	WasHeld bool
 }
 
-func newStoredItem(item batchItem) *storedItem {
-	stored := &storedItem{byteCount: len(item.record) + len(item.bundle), deadline: item.deadline, appendDeadline: item.appendDeadline, trace: item.trace}
-	stored.Run.Records = [][]byte{item.record}
-	for _, follower := range item.followers {
-		stored.Run.Records = append(stored.Run.Records, follower.record)
-		stored.byteCount += len(follower.record) + len(follower.bundle)
+func newStoredItem(item Item) *StoredItem {
+	stored := &StoredItem{byteCount: len(item.Record) + len(item.Bundle), deadline: item.Deadline, appendDeadline: item.AppendDeadline, trace: item.Trace}
+	stored.Run.Records = [][]byte{item.Record}
+	for _, follower := range item.Followers {
+		stored.Run.Records = append(stored.Run.Records, follower.Record)
+		stored.byteCount += len(follower.Record) + len(follower.Bundle)
 	}
-	if certifier.EncodedRecord(item.record).IsBulk() {
-		stored.byteCount = max(stored.byteCount, maxBatchBytes+1)
+	if certifier.EncodedRecord(item.Record).IsBulk() {
+		stored.byteCount = max(stored.byteCount, MaxBatchBytes+1)
 	}
 	return stored
 }
 
-// getOutcome returns the outcome of one record of decision, and the version after its log entry.
-func getOutcome(decision sequencer.Decision, index int) (certifier.Outcome, keyspace.Version, error) {
+// WaitUntilStored returns once the batch of the item is stored or has failed.
+func (s *StoredItem) WaitUntilStored() { <-s.batch.stored }
+
+// GetOutcome returns the outcome of one record of decision, and the version after its log entry.
+func GetOutcome(decision sequencer.Decision, index int) (certifier.Outcome, keyspace.Version, error) {
 	if decision.Err != nil {
 		return certifier.Outcome{}, 0, decision.Err
 	}
@@ -70,7 +73,7 @@ type proposal struct {
 // proposer collects the records whose bundles are stored and whose checks have passed. Whoever closes a proposal sends it.
 type proposer struct {
 	sequencer *sequencer.Client
-	metrics   *metrics
+	metrics   *Metrics
 	lateSlots chan struct{}
 
 	mutex sync.Mutex
@@ -78,16 +81,12 @@ type proposer struct {
 	open *proposal
 }
 
-func newProposer(client *sequencer.Client, metrics *metrics) *proposer {
-	return &proposer{sequencer: client, metrics: metrics, lateSlots: make(chan struct{}, maxLateProposalCount)}
-}
-
 func (p *proposer) newSlotTimeoutError() error {
-	return p.sequencer.ExplainQueueTimeout(fmt.Sprintf("earlier commits have been waiting for blob holders or the leader for %v", storeTimeout))
+	return p.sequencer.ExplainQueueTimeout(fmt.Sprintf("earlier commits have been waiting for blob holders or the leader for %v", StoreTimeout))
 }
 
 // addItem adds item, whose batch is stored, to the open proposal, or sets its error. It requires the mutex.
-func (p *proposer) addItem(item *storedItem) {
+func (p *proposer) addItem(item *StoredItem) {
 	if item.batch != nil {
 		item.Run.Ref, item.err = item.batch.ref, item.batch.storeErr
 	}
@@ -97,7 +96,7 @@ func (p *proposer) addItem(item *storedItem) {
 	if item.err != nil {
 		return
 	}
-	if p.open != nil && p.open.byteCount+item.byteCount > maxBatchBytes {
+	if p.open != nil && p.open.byteCount+item.byteCount > MaxBatchBytes {
 		go p.sendProposal(p.closeProposal())
 	}
 	if p.open == nil {
@@ -106,7 +105,7 @@ func (p *proposer) addItem(item *storedItem) {
 	open := p.open
 	item.proposal, item.index = open, len(open.items)
 	open.items, open.byteCount = append(open.items, item.Item), open.byteCount+item.byteCount
-	open.deadline, open.appendDeadline = selectEarlierDeadline(open.deadline, item.deadline), selectEarlierDeadline(open.appendDeadline, item.appendDeadline)
+	open.deadline, open.appendDeadline = SelectEarlierDeadline(open.deadline, item.deadline), SelectEarlierDeadline(open.appendDeadline, item.appendDeadline)
 	open.traces.AddMember(item.trace)
 }
 
@@ -119,7 +118,7 @@ func (p *proposer) closeProposal() (closed *proposal) {
 }
 
 // sendItems proposes items with those that wait in the open proposal. It reports whether there were any, and the leader has answered.
-func (p *proposer) sendItems(items []*storedItem) (isAnswered bool) {
+func (p *proposer) sendItems(items []*StoredItem) (isAnswered bool) {
 	p.mutex.Lock()
 	for _, item := range items {
 		p.addItem(item)
@@ -134,7 +133,7 @@ func (p *proposer) sendItems(items []*storedItem) (isAnswered bool) {
 
 // sendLateItem adds item to the open proposal. If it is the first, it sends that after delay and the wait for a slot, unless
 // another caller does so meanwhile.
-func (p *proposer) sendLateItem(item *storedItem, delay time.Duration) {
+func (p *proposer) sendLateItem(item *StoredItem, delay time.Duration) {
 	p.mutex.Lock()
 	p.addItem(item)
 	if p.mutex.Unlock(); item.err != nil || item.index > 0 {
@@ -160,7 +159,7 @@ func (p *proposer) sendLateItem(item *storedItem, delay time.Duration) {
 			p.sendProposal(own)
 		}
 		<-p.lateSlots
-	case <-time.After(storeTimeout):
+	case <-time.After(StoreTimeout):
 		if tryClose() {
 			close(own.done)
 		}
@@ -171,13 +170,13 @@ func (p *proposer) sendProposal(closed *proposal) {
 	defer close(closed.done)
 	ctx, cancel := withOptionalDeadline(closed.traces.Attach(context.Background()), closed.deadline)
 	defer cancel()
-	defer startStage(ctx, p.metrics.certifySeconds).stop()
-	p.metrics.batchRecords.Observe(float64(len(closed.items)))
+	defer p.metrics.CertifySeconds.StartTimer(ctx).Stop()
+	p.metrics.BatchRecords.Observe(float64(len(closed.items)))
 	closed.decisions = p.sequencer.Certify(ctx, closed.items, closed.appendDeadline)
 }
 
 // waitForDecision follows sendItems or sendLateItem.
-func (p *proposer) waitForDecision(item *storedItem) sequencer.Decision {
+func (p *proposer) waitForDecision(item *StoredItem) sequencer.Decision {
 	if item.err != nil {
 		return sequencer.Decision{Err: item.err}
 	}
@@ -188,8 +187,8 @@ func (p *proposer) waitForDecision(item *storedItem) sequencer.Decision {
 	if !decision.IsHeld() {
 		return decision
 	}
-	item.wasHeld = true
-	p.metrics.heldCount.Inc()
+	item.WasHeld = true
+	p.metrics.HeldCount.Inc()
 	ctx, cancel := withOptionalDeadline(item.trace.Attach(context.Background()), item.deadline)
 	defer cancel()
 	return p.sequencer.AwaitHeld(ctx, item.Item, item.appendDeadline, decision)
@@ -203,8 +202,8 @@ func withOptionalDeadline(ctx context.Context, deadline time.Time) (context.Cont
 	return context.WithDeadline(ctx, deadline)
 }
 
-// selectEarlierDeadline treats the zero time as no deadline.
-func selectEarlierDeadline(a, b time.Time) time.Time {
+// SelectEarlierDeadline treats the zero time as no deadline.
+func SelectEarlierDeadline(a, b time.Time) time.Time {
 	if a.IsZero() || !b.IsZero() && b.Before(a) {
 		return b
 	}
