@@ -1,6 +1,7 @@
 package codingtest
 
 import (
+	"errors"
 	"flag"
 	"fmt"
 	"maps"
@@ -9,9 +10,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"github.com/palisade-docs/quire"
 	"github.com/palisade-docs/quire/internal/testing/chaos"
 	"github.com/palisade-docs/quire/internal/testing/scenario"
+	"github.com/palisade-docs/quire/internal/testing/testcluster"
 )
 
 var (
@@ -62,7 +66,7 @@ func (f *fixture) runRound(random *rand.Rand, round int) {
 	time.Sleep(time.Duration(random.Int64N(int64(4 * time.Second))))
 
 	var down []int
-	fault := []string{"outage", "zone", "destruction", "old image"}[random.IntN(4)]
+	fault := []string{"outage", "zone", "destruction", "old image", "partition", "damage"}[random.IntN(6)]
 	f.Logf("round %d: %s, with the victims %v or the zone %v; draining: %t", round, fault, victims[:2], zone, isDraining)
 	switch fault {
 	case "outage":
@@ -81,13 +85,42 @@ func (f *fixture) runRound(random *rand.Rand, round int) {
 		f.cluster.CutPower(true, down...)
 		restoreImage()
 		f.restartNodes(victims[0])
+	case "partition":
+		f.cluster.Partition(zone, f.listNodesExcept(zone...))
+	case "damage":
+		f.cluster.CutPower(true, victims[:2]...)
+		f.damagePacks(random, victims[0])
+		f.damagePacks(random, victims[1])
+		f.restartNodes(victims[:2]...)
 	}
 	f.requireBodies(f.client)
 	time.Sleep(time.Duration(random.Int64N(int64(2 * repairDelay))))
+	f.cluster.Heal()
 	f.restartNodes(down...)
 	if isDraining {
 		f.requireNoError(f.client.CancelDrain(f.Context(), drainedID))
 	}
 	f.cluster.WaitUntilHealthy(settleTimeout)
 	f.requireBodies(f.client)
+}
+
+// damagePacks removes some packs of a stopped node. It may also remove an index, and then overwrites bytes of other packs, which the rebuild finds.
+func (f *fixture) damagePacks(random *rand.Rand, index int) {
+	disk := f.cluster.GetFS(index)
+	for _, store := range []string{"/blob/chunks", "/blob/fragments"} {
+		removesIndex := random.IntN(2) == 0
+		if removesIndex {
+			f.requireNoError(disk.RemoveAll(testcluster.DataDirectory + store + "/index"))
+		}
+		scenario.VisitFiles(disk, testcluster.DataDirectory+store+"/packs", func(path string, size int64) {
+			if random.IntN(3) == 0 {
+				f.requireNoError(disk.Remove(path))
+			} else if removesIndex && size > 0 {
+				file, err := disk.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+				f.requireNoError(err)
+				_, err = file.WriteAt(make([]byte, 100), random.Int64N(size))
+				f.requireNoError(errors.Join(err, file.Sync(), file.Close()))
+			}
+		})
+	}
 }
