@@ -57,7 +57,7 @@ for an f above 3 or a drain below nine hosts.
 They cover a power loss through a conversion, a wrong encoder, sweeps, moves, retirement, forced removal and recovery, a zone lost during a repair, old images, a purge, a backup, a revert and an index
 rebuild from degraded chunks, full disks, and the refusal before `finalize-upgrade`. 15 planted defects fail them.
 
-48 seeds of 8 random faults each passed, beside the record check. An earlier run failed once, with a body whose ninth fragment the checker did not find. The checker overlooked an intact copy
+72 seeds of 8 random faults each passed beside the record check, 24 of them with partitions and damaged packs too. An earlier run failed once, with a body whose ninth fragment the checker did not find. The checker overlooked an intact copy
 beside a torn one, which reruns of that seed showed hundreds of times, although the failure itself did not recur. That led to [a bug of the erasure](bugs/bug-purge-keeps-torn-tail.md).
 
 ## Twelve real processes

@@ -37,3 +37,18 @@ within 1.2 s. The cluster was healthy after 8.6 s, no transaction failed, and th
 
 The first guess was that a reseeded byte costs four replayed ones. With the [new import](current-state-first.md) both run at 50 to 65 MB/s, so the factor is now 2.
 No replay of 1.2 million commits was run: the disk had no room for it.
+
+## Concurrent reads, built and reverted
+
+1.2 million commits in 20 s need about 64,000 a second. Profiles of a replay of 200,000 commits of 1.2 KB, beside 4,000 transactions/s on three processes, showed why it is slower. The replica applies a commit in 15 µs, and
+was idle for two thirds of the time. One peer reads all pages in turn, at 13 µs of processor time for each commit, and waits for a core in between. So the stream started up to four reads at once, each at the predicted end of the last.
+
+| Build | Commits/s | Healthy after | p99 of the whole minute |
+|---|---|---|---|
+| One read, alternating with the next row | 31,000; 37,000 | 7.5 s; 6.2 s | 70 ms; 35 ms |
+| Four reads | 41,000; 46,000; 44,000 | 7.5 s; 6.0 s; 6.2 s | 91 ms; 2,134 ms; 224 ms |
+| One read, six earlier runs | 28,000 to 37,000 | 7.1 to 8.6 s | 34 to 911 ms |
+
+The load average was 45 to 127 on 32 cores. The replay gained a quarter and read a tenth more, the target stayed out of reach, and the foreground may have paid, since the source charges its budget only after a read.
+The commit "Read a peer's journal with several calls at once" has the code, and a later one reverts it. Even an idle replica stops near 66,000 commits/s, so the target also needs a cheaper apply,
+or a source that sends its stored blocks without decoding them.

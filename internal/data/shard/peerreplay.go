@@ -29,8 +29,6 @@ const (
 	// replayPageCount times Options.TransferPageBytes is divided among the pages of the streams. A page has at least
 	// 1/replayPageCount of that option.
 	replayPageCount = 4
-	// maxExtraReadCount concurrent reads are divided among the streams, since few streams would leave the replica idle.
-	maxExtraReadCount = 6
 	// reseedCostFactor is the cost of a byte of a reseeding in bytes of a replay. Both run at about the same speed, but
 	// a reseeding gives up a copy, and is followed by a checkpoint and a backfill.
 	reseedCostFactor = 2
@@ -170,7 +168,7 @@ func (p *peerReplayer) applyStreams(ctx context.Context, streams []*journalStrea
 	defer cancel()
 	roundBytes := replayPageCount * p.options.TransferPageBytes
 	for _, stream := range streams {
-		stream.start(ctx, p.Replica, &calls, block.After, target, max(roundBytes/len(streams), p.options.TransferPageBytes/replayPageCount), 1+maxExtraReadCount/len(streams))
+		stream.start(ctx, p.Replica, &calls, block.After, target, max(roundBytes/len(streams), p.options.TransferPageBytes/replayPageCount))
 	}
 	state := p.env.View.GetState()
 	estimate := replayEstimate{start: block.After, target: target, readFloor: state.GetReadFloor(block.Ranges.GetEnvelope())}

@@ -595,11 +595,6 @@ var defects = []defect{
 		"data/blob", "TestErasureRemovesTheTornTail", `outlasted the erasure`,
 	},
 	{
-		"replay_page_after_gap",
-		"data/shard/journalstream.go", " || s.reads[0].after > s.page.Through {", " {",
-		"data/shard", "TestStreamYieldsEachCommitOnce", `the stream yields commit`,
-	},
-	{
 		"trust_spilled_marks",
 		"data/collector/markset.go", "checksum != block.checksum {", "checksum == 0 {",
 		"data/collector", "TestDamagedSpillFile", `damaged marks were served`,
