@@ -66,6 +66,7 @@ Figures and names of tests here are history, taken at the commit that added them
 - [One client's latency](commit-latency.md)
 - [The third sync](deferred-syncs.md)
 - [Folder leases at the leader](folder-leases.md)
+- [Layout of the commit path](commit-path-layout.md)
 - [Absence at any replica](absence-checks.md)
 - [One queue of range leases at the leader](range-leases.md)
 - [Hot folders: a turn before the first snapshot](hot-folders.md)
