@@ -55,7 +55,7 @@ func (r *historyReplay) replayHistory(ctx context.Context, restored *manifest) (
 	base := r.point.base
 	r.erasedVersions = map[string]quire.Version{}
 	r.horizons = &retentionpb.Archive{Versions: []*retentionpb.VersionInterval{{First: base.version, Last: base.version}}}
-	if r.db, err = openScratch(); err != nil {
+	if r.db, err = openScratch(r.files.discardCache); err != nil {
 		return err
 	}
 	if err := r.addSnapshotEvents(ctx); err != nil {

@@ -84,7 +84,7 @@ func (h *historyWriter) spoolRows(ctx context.Context) error {
 		if coded, isCoded := errors.AsType[*quire.Error](err); isCoded && coded.Code == quire.CodeUnknownEndpoint && h.db == nil {
 			return nil // Releases through 0.4.0 have no history.
 		} else if err == nil && h.db == nil {
-			h.db, err = openScratch()
+			h.db, err = openScratch(nil)
 		}
 		page, needed, decodeErr := decodeExportedPage(encodedPage)
 		if err = cmp.Or(err, decodeErr); err != nil {

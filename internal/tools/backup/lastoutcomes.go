@@ -139,7 +139,7 @@ func (s store) addLastOutcomes(m *manifest, options Options) (_ store, _ *manife
 		return s, m, err
 	}
 	if s.scratch == nil {
-		if s.scratch, err = openScratch(); err != nil {
+		if s.scratch, err = openScratch(s.discardCache); err != nil {
 			return s, nil, err
 		}
 	}

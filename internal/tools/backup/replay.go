@@ -57,7 +57,7 @@ func (s store) replayChain(ctx context.Context, point *restorePoint, options Opt
 	if len(point.chain) == 0 && !options.isPartial() {
 		return s, point.base, point.checkActiveFences(options)
 	}
-	db, err := openScratch()
+	db, err := openScratch(s.discardCache)
 	if err != nil {
 		return s, nil, err
 	}

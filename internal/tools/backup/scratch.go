@@ -49,11 +49,14 @@ type quietLogger struct{ pebble.Logger }
 
 func (quietLogger) Infof(string, ...any) {}
 
-func openScratch() (*scratch, error) { return openScratchIn(vfs.Default, os.TempDir()) }
+// openScratch returns a database that calls freeSpace, unless that is nil, before it repeats a failed write.
+func openScratch(freeSpace func()) (*scratch, error) {
+	return openScratchIn(vfs.Default, os.TempDir(), freeSpace)
+}
 
-func openScratchIn(inner vfs.FS, parent string) (*scratch, error) {
+func openScratchIn(inner vfs.FS, parent string, freeSpace func()) (*scratch, error) {
 	removeAbandonedScratch(parent)
-	fs, err := newScratchFS(inner)
+	fs, err := newScratchFS(inner, freeSpace)
 	if err != nil {
 		return nil, err
 	}

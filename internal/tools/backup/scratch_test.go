@@ -18,7 +18,7 @@ import (
 func TestScratchFilesHaveNoPlaintextAndAreRemovedAfterAKill(t *testing.T) {
 	parent, value := t.TempDir(), generateBody(1, 100_000)
 	openAged := func() *scratch {
-		db, err := openScratchIn(vfs.Default, parent)
+		db, err := openScratchIn(vfs.Default, parent, nil)
 		requireNoError(t, err)
 		requireNoError(t, db.setValue(scratchBody, digest{}, value))
 		requireNoError(t, db.db.Flush())
@@ -49,7 +49,7 @@ func TestFullTemporaryDirectoryFailsEachCall(t *testing.T) {
 				return syscall.ENOSPC
 			}
 			return nil
-		}), t.TempDir())
+		}), t.TempDir(), func() {})
 		requireNoError(t, err)
 		name := sha256.Sum256(nil)
 		requireNoError(t, db.setValue(scratchBody, name, []byte("body")))
@@ -61,6 +61,27 @@ func TestFullTemporaryDirectoryFailsEachCall(t *testing.T) {
 			if err == nil || !strings.Contains(err.Error(), "TMPDIR") {
 				t.Errorf("call %d returned %v, expected an error that names TMPDIR", index, err)
 			}
+		}
+		db.removeFiles(func(message string) { t.Error(message) })
+	}
+}
+
+func TestScratchDatabaseTakesTheSpaceOfTheDownloadCache(t *testing.T) {
+	for _, failedKind := range []errorfs.OpKind{errorfs.OpCreate, errorfs.OpFileWriteAt} {
+		var isFull atomic.Bool
+		db, err := openScratchIn(observeOperations(vfs.Default, func(op errorfs.Op) error {
+			if isFull.Load() && op.Kind == failedKind {
+				return syscall.ENOSPC
+			}
+			return nil
+		}), t.TempDir(), func() { isFull.Store(false) })
+		requireNoError(t, err)
+		value := generateBody(1, 100_000)
+		requireNoError(t, db.setValue(scratchBody, digest{}, value))
+		isFull.Store(true)
+		requireNoError(t, db.db.Flush())
+		if stored, _, err := db.getValue(scratchBody, digest{}); err != nil || !bytes.Equal(stored, value) || isFull.Load() {
+			t.Errorf("read %d bytes with error %v and isFull %v, expected the %d written ones and false", len(stored), err, isFull.Load(), len(value))
 		}
 		db.removeFiles(func(message string) { t.Error(message) })
 	}

@@ -32,13 +32,25 @@ type scratchFS struct {
 	vfs.FS
 	blockCipher cipher.Block
 	failure     atomic.Pointer[error]
+	// freeSpace may be nil.
+	freeSpace func()
 }
 
-func newScratchFS(inner vfs.FS) (*scratchFS, error) {
+func newScratchFS(inner vfs.FS, freeSpace func()) (*scratchFS, error) {
 	key := make([]byte, sha256.Size)
 	rand.Read(key)
 	blockCipher, err := aes.NewCipher(key)
-	return &scratchFS{FS: inner, blockCipher: blockCipher}, err
+	return &scratchFS{FS: inner, blockCipher: blockCipher, freeSpace: freeSpace}, err
+}
+
+// runWrite repeats a failed write once after freeSpace, since the cache of downloads shares the disk and is dispensable.
+func (s *scratchFS) runWrite(write func() error) error {
+	err := write()
+	if err == nil || s.freeSpace == nil {
+		return err
+	}
+	s.freeSpace()
+	return write()
 }
 
 // recordFailure accepts nil, and keeps the first error.
@@ -71,7 +83,11 @@ func (s *scratchFS) wrapFile(name string, file vfs.File, err error) (vfs.File, e
 }
 
 func (s *scratchFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
-	file, err := s.FS.Create(name, category)
+	var file vfs.File
+	err := s.runWrite(func() (err error) {
+		file, err = s.FS.Create(name, category)
+		return err
+	})
 	return s.wrapFile(name, file, err)
 }
 
@@ -126,8 +142,10 @@ func (f *scratchFile) Read(buffer []byte) (int, error) {
 func (f *scratchFile) WriteAt(data []byte, offset int64) (int, error) {
 	ciphertext := make([]byte, len(data))
 	f.applyKeyStream(ciphertext, data, offset)
-	_, err := f.File.WriteAt(ciphertext, offset)
-	f.fs.recordFailure(err)
+	f.fs.recordFailure(f.fs.runWrite(func() error {
+		_, err := f.File.WriteAt(ciphertext, offset)
+		return err
+	}))
 	return len(data), nil
 }
 

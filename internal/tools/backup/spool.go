@@ -47,7 +47,7 @@ func (s *spool) addItem(item []byte) (err error) {
 	defer s.mutex.Unlock()
 	if s.memoryBytes+len(item) > s.maxMemoryBytes {
 		if s.db == nil {
-			s.db, err = openScratch()
+			s.db, err = openScratch(nil)
 		}
 		if err == nil {
 			item, err = nil, s.db.setValue(scratchSpooledJob, formatSpoolName(s.firstNumber+uint64(len(s.items))), item)

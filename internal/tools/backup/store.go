@@ -43,6 +43,8 @@ type store struct {
 	rereadsPacks, rereadsLargeBodies bool
 	// defersBodyChecks makes a verification require only the presence of bodies, since each is checked when it is restored.
 	defersBodyChecks bool
+	// discardCache is the result of storage.EnableDownloadCache, or nil.
+	discardCache func()
 }
 
 // openStore returns a store for use until ctx ends.
@@ -51,7 +53,7 @@ func openStore(ctx context.Context, options Options) (files store, err error) {
 		files.Storage, err = storage.OpenS3(ctx, options.Directory, options.S3Endpoint)
 	}
 	if err == nil && options.cachesDownloads {
-		storage.EnableDownloadCache(files.Storage, os.TempDir())
+		files.discardCache = storage.EnableDownloadCache(files.Storage, os.TempDir())
 	}
 	if err == nil {
 		files.Storage, err = storage.ApplyKey(files.Storage, options.Key, sourceName, checkpointName, manifestName)

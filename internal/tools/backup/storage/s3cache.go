@@ -13,32 +13,45 @@ import (
 // EnableDownloadCache makes files, if it is a result of OpenS3, keep what it reads with ReadHints.MayRepeat until its context
 // ends. The cache is an unlinked file in directory with the stored bytes, which are encrypted if the backup is. It takes
 // at most half of the free space, and any failure of it only repeats a download. The caller must not write cached files.
-func EnableDownloadCache(files Storage, directory string) {
+// discardCache ends the cache and frees its space. It is nil without a cache.
+func EnableDownloadCache(files Storage, directory string) (discardCache func()) {
 	remote, isRemote := files.(*s3Storage)
 	if !isRemote {
-		return
+		return nil
 	}
 	usage, err := vfs.Default.GetDiskUsage(directory)
 	if err != nil {
-		return
+		return nil
 	}
 	file, err := os.CreateTemp(directory, "quire-downloads-")
 	if err != nil {
-		return
+		return nil
 	}
-	context.AfterFunc(remote.ctx, func() { _ = file.Close() })
-	if os.Remove(file.Name()) == nil {
-		remote.cache = &downloadCache{file: file, maxBytes: int64(usage.AvailBytes / 2)}
+	cache := &downloadCache{file: file, maxBytes: int64(usage.AvailBytes / 2)}
+	context.AfterFunc(remote.ctx, cache.closeFile)
+	if os.Remove(file.Name()) != nil {
+		return nil
 	}
+	remote.cache = cache
+	return cache.closeFile
 }
 
 // downloadCache never evicts, since the passes of a restore read the files in the same order.
 type downloadCache struct {
+	// fileMutex is read-locked during each use of file, since Close frees no space before those have ended.
+	fileMutex sync.RWMutex
 	file      *os.File
 	maxBytes  int64
 	usedBytes atomic.Int64
 	// files maps a name to its *cachedFile.
 	files sync.Map
+}
+
+// closeFile makes every later read and write of the cache fail.
+func (c *downloadCache) closeFile() {
+	c.fileMutex.Lock()
+	defer c.fileMutex.Unlock()
+	_ = c.file.Close()
 }
 
 // cachedFile has blocks of one file. A nil one has none.
@@ -103,6 +116,8 @@ func (f *cachedFile) readBlock(offset, end int64) s3Block {
 		return s3Block{}
 	}
 	data := make([]byte, block.length)
+	f.cache.fileMutex.RLock()
+	defer f.cache.fileMutex.RUnlock()
 	if _, err := f.cache.file.ReadAt(data, block.cacheOffset); err != nil {
 		return s3Block{}
 	}
@@ -117,7 +132,9 @@ func (f *cachedFile) addBlock(block s3Block, offset int64) {
 	cacheEnd := f.cache.usedBytes.Add(length)
 	isStored := false
 	if cacheEnd <= f.cache.maxBytes {
+		f.cache.fileMutex.RLock()
 		_, err := f.cache.file.WriteAt(block.data, cacheEnd-length)
+		f.cache.fileMutex.RUnlock()
 		isStored = err == nil
 	}
 	f.mutex.Lock()

@@ -170,6 +170,20 @@ func TestS3Faults(t *testing.T) {
 		}
 	})
 
+	t.Run("DiscardedCacheRepeatsDownloads", func(t *testing.T) {
+		const name = "packs/discarded"
+		files, content := openThroughProxy(t, serverURL, nil), generateContent(3*firstRangeBytes)
+		discardCache := EnableDownloadCache(files, t.TempDir())
+		requireError(t, files.Write(name, bytes.NewReader(content)), nil)
+		head, err := files.OpenWithHints(name, ReadHints{IsPartial: true, MayRepeat: true})
+		requireError(t, err, nil)
+		requireError(t, head.Close(), nil)
+		discardCache()
+		_, err = files.cache.file.Stat()
+		requireError(t, err, fs.ErrClosed)
+		requireContent(t, files, name, content)
+	})
+
 	t.Run("SignatureOmitsAcceptEncoding", func(t *testing.T) {
 		files := openThroughProxy(t, serverURL, func(_ http.ResponseWriter, request *http.Request) bool {
 			if encoding := request.Header.Get("Accept-Encoding"); encoding != "identity" {
