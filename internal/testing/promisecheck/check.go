@@ -355,6 +355,8 @@ func (c *checker) checkFailure(record *Record) {
 	if record.Code == "snapshot_too_old" && record.Kind == kindRead && record.Key != "" {
 		c.checkRetainedRefusal(record, record.Key, record.Snapshot)
 	}
+	// A reader that has taken its own snapshot ignores later purges during the read window.
+	hasReadTicket := record.IsFresh || record.Label == "outside_pin"
 	switch {
 	case record.Code == "snapshot_too_old" && record.Label == "revert":
 		if record.Status == statusRefused {
@@ -365,7 +367,7 @@ func (c *checker) checkFailure(record *Record) {
 	case record.Code == "invalid_argument" && len(c.versionGaps) > 0 && strings.Contains(record.Message, "predates a forced recovery"):
 	case record.Code == "snapshot_too_old" && (record.Label == "pinned" || record.Label == "final"):
 		c.addViolation("pin_lost", record, "%s", record.Message)
-	case record.Code == "snapshot_too_old" && c.findRefusingPurge(record) != nil:
+	case record.Code == "snapshot_too_old" && !hasReadTicket && c.findRefusingPurge(record) != nil:
 	case record.Code == "snapshot_too_old" && record.CommitStart != 0:
 		c.checkExpiry(record, record.Snapshot, c.settings.ConflictWindow)
 	case record.Code == "snapshot_too_old":

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 )
 
 func isRuleReportedAsSkipped(result *checker, rule string) bool {
@@ -51,6 +52,25 @@ func TestOnlyAnOverlappingLaterPurgeJustifiesARefusal(t *testing.T) {
 	} {
 		if isJustified := c.findRefusingPurge(&test.record) != nil; isJustified != test.isExpected {
 			t.Errorf("%+v: justified is %t, expected %t", test.record, isJustified, test.isExpected)
+		}
+	}
+}
+
+func TestPurgeJustifiesNoRefusalOfAnOpenReader(t *testing.T) {
+	for _, test := range []struct {
+		record      Record
+		isViolation bool
+	}{
+		{Record{Label: "old_version"}, false},
+		{Record{Label: "outside_pin"}, true},
+		{Record{Label: "fresh", IsFresh: true}, true},
+	} {
+		c := checkHistory([]*Record{{Kind: kindRun, Run: &RunSettings{ReadWindow: time.Minute}}})
+		c.purges, c.commits = []*Record{{Key: "w3/", Start: 10, Version: 50}}, []commit{{version: 41, record: &Record{}}}
+		record := test.record
+		record.Code, record.Snapshot, record.End, record.Message = "snapshot_too_old", 40, 20, `version 40 precedes the purge of prefix "w3/"`
+		if c.checkFailure(&record); (len(c.violations["early_expiry"]) > 0) != test.isViolation {
+			t.Errorf("label %s has the violations %q, expected one: %t", record.Label, c.violations["early_expiry"], test.isViolation)
 		}
 	}
 }

@@ -80,6 +80,9 @@ func main() {
 		if o.binaryDirectory == "" || o.outputDirectory == "" {
 			requireSuccess(errors.New("-binaries and -output are required without -check"))
 		}
+		if o.hasBackup && o.hasFollower {
+			requireSuccess(errors.New("-backup and -follow exclude each other, since both restore into a node with the same port and directory"))
+		}
 		requireSuccess(os.Mkdir(o.outputDirectory, 0o755))
 		*historyPath = filepath.Join(o.outputDirectory, "history.jsonl.gz")
 		requireSuccess(writeHistory(*historyPath, recordHistory(&o)))

@@ -70,6 +70,14 @@ func rewriteHistoryPages(t *testing.T, fs vfs.FS, change func(*retentionpb.Archi
 
 func TestBackupIgnoresTheErasuresAfterItsSnapshot(t *testing.T) {
 	t.Parallel()
+	// The checkpoint precedes the hold and the export of the history, and the first pack follows both.
+	for _, fileName := range []string{checkpointName, packsName} {
+		t.Run(fileName, func(t *testing.T) { checkErasuresDuringBackup(t, fileName) })
+	}
+}
+
+// checkErasuresDuringBackup erases versions when the backup first creates a path that contains fileName.
+func checkErasuresDuringBackup(t *testing.T, fileName string) {
 	synctest.Test(t, func(t *testing.T) {
 		source, fs := startVersionedSource(t), vfs.NewMem()
 		small, large := putVersion(t, source, "a/0", []byte("22")), putVersion(t, source, "a/0", generateBody(1, 3<<20))
@@ -78,7 +86,7 @@ func TestBackupIgnoresTheErasuresAfterItsSnapshot(t *testing.T) {
 		requireNoError(t, err)
 		var isErased atomic.Bool
 		_, err = Create(t.Context(), source, newOptions(observeOperations(fs, func(op errorfs.Op) (err error) {
-			if op.Kind == errorfs.OpCreate && strings.Contains(op.Path, checkpointName) && !isErased.Swap(true) {
+			if op.Kind == errorfs.OpCreate && strings.Contains(op.Path, fileName) && !isErased.Swap(true) {
 				_, err = source.Transact(t.Context(), func(tx *quire.Tx) error {
 					tx.Put("a/0", []byte("later"))
 					for _, version := range []quire.Version{small, large, current} {
@@ -94,7 +102,7 @@ func TestBackupIgnoresTheErasuresAfterItsSnapshot(t *testing.T) {
 		})))
 		requireNoError(t, err)
 		if !isErased.Load() {
-			t.Fatal("the backup wrote no checkpoint")
+			t.Fatalf("the backup created no path with %q", fileName)
 		}
 		requireRestoredVersions(t, newOptions(fs), "a/0=1", fmt.Sprint("a/0=", 3<<20), "a/0=2", "a/absent=0")
 	})
