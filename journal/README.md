@@ -206,6 +206,8 @@ Figures and names of tests here are history, taken at the commit that added them
 - [Continuous backup to S3, and the restore of one prefix](offsite-backup.md)
 - [A hold instead of a backup's long pin](backup-holds.md)
 - [Backups and restores over a long link](backup-speed.md)
+- [Check of voter sessions, backup holds, purged names and spilled marks](session-and-hold-check.md)
+- [The cache of downloads took the space that a restore needed](bugs/bug-download-cache-fills-tmpdir.md)
 - [Versions of another history](version-gaps.md)
 - [Transaction ids across restores and token changes](ids-across-restores.md)
 - [A watch costs what its prefix writes](watch-cost.md)

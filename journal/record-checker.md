@@ -11,8 +11,8 @@ and a failed status hid the version gaps from the rules that need them.
 **Skipped rules.** Retrying the one call would have fixed one rule. The checker now counts evaluations where it compares. The flags say which rules must have one, and a missing one violates `rule_skipped`.
 The report names the other rules without any, with the reason. Rules that share a comparison share a count, such as `read_set` and `serializable`. Those that the recorder decides alone, such as `process_exit`, have none.
 
-**Changes for 0.7.0.** A batched revert goes into a new directory. A refusal is accepted if it names an overlapping, later purge, except for pinned reads and open watches. A new watch must have no purged write.
-A restart beside a dead voter no longer excuses `cluster resume`. `-coding-delay` turns on erasure coding, and requires coded bytes. Nobody else has reviewed these changes.
+**Changes for 0.7.0.** A batched revert goes into a new directory. A refusal is accepted if it names an overlapping, later purge, except for readers that took their own snapshot, and open watches. A new watch must have no purged write.
+A restart beside a dead voter no longer excuses `cluster resume`. `-coding-delay` turns on erasure coding, and requires coded bytes. [A review](test-reviews.md) added the exception of unpinned readers.
 
 **Runs**, on one machine with 32 cores at a load average of up to 86. None had a violation.
 

@@ -613,3 +613,27 @@ A model that wrote none of these changes read their diffs, and ran six mutants a
 | `TestLateRecordsShareLogEntries` moves instead of putting | As strict: a put is never late now |
 | `costtest` with separate roles allows 32,000 bytes for 27,000, 1.4 `ReadPosition` for 1.1 and 1,120 allocations for 1,050 | **Weaker**, and a real cost: 30,467, 1.28 and 1,078 were measured. Listings now pass a gateway. The margins are 4 to 9% |
 | Four planted defects follow their code, and nine are new | As strict |
+
+## Holds, restores, the feed and the second record checker in 0.7.0 (297c1333 to dc911ecc)
+
+A model that wrote none of these changes read their diffs. It ran no mutants, and nobody else has checked its own additions. [The check](session-and-hold-check.md) has its other runs.
+
+| Change | Verdict |
+|---|---|
+| `TestBackupIgnoresTheErasuresAfterItsSnapshot` erases at the checkpoint instead of the first pack | **Narrower**: the erasure still precedes the export, but none fell between the export and the reads of its bodies, the interval that the new order created. The former trigger passes, so **both now run** |
+| `TestSnapshotWithinAnEndedRestoreReadsNoPartOfIt` runs at two cluster versions | Stricter: version 6 has the former assertions, and version 7 refuses one more get |
+| `TestSingleGetWithinAnEndedRestoreFindsOnlyAListedVersion` has three cases, a retention and a delay | Stricter: the former results remain in two cases, and each listed version must give its body. **Narrower** in that no case reads within the read window, or without a retention |
+| `TestObjectThatARestoreReplacedOutlastsTheErasureOfItsSuccessor` reads the listed version instead of the one before the restored write | Stricter: it compares the body, at both cluster versions |
+| The tests of `slicerelay`, of recipients and of widened pushes were deleted | Justified: their code is gone. `TestPushTargetsAndLateHoldersFetchNothing` still requires no fetch, now for whole batches |
+| `TestEachReaderReceivesOnlyItsSlices` restricts the bundle itself | As strict for what remains: no push selects slices |
+| `TestSilentRelayIsReplaced` lost its two waiting readers; the test of new prompts was deleted | Stricter: `TestStalledRelayDelaysAWaitingReaderByOneHedge` allows 4 ms instead of 100, and a lagging relay's frames cannot postpone that. The idle reader has 50 ms less |
+| `TestNodeReturnsEarlyToARelayThatFailedOnce` was deleted | **Weaker**, with its mechanism: the return may take 6 s. A stall of under 50 ms must now keep the relay |
+| The stream's model draws future versions instead of prompts | As strict |
+| `costtest` allows 4,600 bytes of `blob.Push` instead of 3,600 | **Weaker**, and a real cost of whole pushes. It changed one commit after them |
+| The checker counts evaluations, fails without version gaps, and excuses no `cluster resume` after a restart beside a dead voter | Stricter |
+| It retries the listing of the admin log | Stricter: a failure used to skip the rule |
+| Its batched revert copies into a new directory, and then deletes the moved one | As strict: the former call is refused now, and the census is the same |
+| A new watch must have no purged write, and may be refused for one | As strict: an open watch is still held to the read window |
+| It accepts `snapshot_too_old` that names a later purge | **Too weak**: only pinned reads were excepted, although every reader that took its own snapshot is exempt. **Now** fresh reads, fresh transactions and reads outside a pin are held to the read window. The attempts of `Transact` are still excused |
+| Its second client has no `DirectReads` | As strict: the option has no effect |
+| `-backup` with `-follow` | Both start a node on one port, which ended two runs with a false `process_exit`. The pair is **now refused** |
