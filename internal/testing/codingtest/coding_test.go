@@ -189,10 +189,32 @@ func TestFaultToleranceAboveThreeWaitsForTheDecoding(t *testing.T) {
 	})
 }
 
+// selectFourHolders returns a key and four non-voters with its fragments. Every shard has a replica on another node,
+// since the loss of a shard needs a restore.
+func (f *fixture) selectFourHolders(found map[string]*copies) (string, []int) {
+	for _, key := range slices.Sorted(maps.Keys(found)) {
+		var selected []int
+		var selectedIDs []uint64
+		for _, index := range f.selectNonVoters(slices.Concat(found[key].fragments[:]...)) {
+			ids := append(slices.Clone(selectedIDs), f.findNode(index).Id)
+			isShardLost := slices.ContainsFunc(f.clusterMap.Load().Shards, func(shard *topologypb.Shard) bool {
+				return !slices.ContainsFunc(shard.Replicas, func(id uint64) bool { return !slices.Contains(ids, id) })
+			})
+			if isShardLost {
+				continue
+			}
+			if selected, selectedIDs = append(selected, index), ids; len(selected) == 4 {
+				return key, selected
+			}
+		}
+	}
+	f.Fatalf("none of %d bodies has fragments on four non-voters whose loss leaves a replica of every shard", len(found))
+	return "", nil
+}
+
 func TestForcedRemovalGivesUpOnlyBodiesWithFiveFragments(t *testing.T) {
 	runFixture(t, options{nodeCount: 14, hasNoZones: true}, func(f *fixture) {
-		found := f.putCodedBodies(16)
-		lost := f.selectNonVoters(slices.Concat(found["media/0"].fragments[:]...))[:4]
+		lostKey, lost := f.selectFourHolders(f.putCodedBodies(16))
 		lostIDs := []uint64{f.findNode(lost[0]).Id, f.findNode(lost[1]).Id, f.findNode(lost[2]).Id, f.findNode(lost[3]).Id}
 		f.cluster.CutPower(false, lost...)
 		f.cluster.WaitForStatus(time.Minute, func(status *quire.ClusterStatus) bool { return status.ToleratedFailures < 0 })
@@ -204,7 +226,7 @@ func TestForcedRemovalGivesUpOnlyBodiesWithFiveFragments(t *testing.T) {
 			}
 		}
 		time.Sleep(2 * repairDelay)
-		if _, err := f.client.Get(f.Context(), "media/0"); !errors.Is(err, quire.ErrUnavailable) {
+		if _, err := f.client.Get(f.Context(), lostKey); !errors.Is(err, quire.ErrUnavailable) {
 			f.Fatalf("a body with five fragments has error %v", err)
 		}
 		f.requireErrorText(f.client.RemoveNode(f.Context(), lostIDs[0], quire.RemoveOptions{Force: true}), "data would be lost")
