@@ -366,10 +366,25 @@ func TestKeepDurationRetainsEachInstantOfItsPeriod(t *testing.T) {
 		}
 		// Each retained snapshot has one page of versions, and the oldest precedes the period.
 		maxPageCount := int(options.KeepDuration/options.SnapshotInterval) + 2
-		if names, err := files.List(bodiesName); err != nil || len(names)-len(bodies) > maxPageCount {
-			t.Errorf("the backup retains %d pages with error %v, expected at most %d", len(names)-len(bodies), err, maxPageCount)
+		// A snapshot that the stop has interrupted keeps its checkpoint and its page until the next prune.
+		isInterrupted, err := files.Exists(checkpointName)
+		requireNoError(t, err)
+		if isInterrupted {
+			requireMaxPageCount(t, files, maxPageCount+1)
+			requireNoError(t, discardResult(Prune(t.Context(), options)))
 		}
+		requireMaxPageCount(t, files, maxPageCount)
 	})
+}
+
+func requireMaxPageCount(t *testing.T, files testStore, maxPageCount int) {
+	t.Helper()
+	bodies, err := files.listBodyFiles()
+	names, listErr := files.List(bodiesName)
+	requireNoError(t, errors.Join(err, listErr))
+	if pageCount := len(names) - len(bodies); pageCount > maxPageCount {
+		t.Errorf("the backup retains %d pages, expected at most %d", pageCount, maxPageCount)
+	}
 }
 
 func FuzzDecodeSegment(f *testing.F) {
