@@ -100,33 +100,65 @@ func matchesS3Read(versions []S3Version, read *Record) bool {
 	})
 }
 
+// s3KeyState is the model of one key of versionedBucket.
+type s3KeyState struct {
+	// versions is the state at the latest read, and acknowledged has the successful writes since.
+	versions              []S3Version
+	acknowledged, pending []*Record
+}
+
+func (s *s3KeyState) applyWrites(writes []*Record) []S3Version {
+	versions := s.versions
+	for _, write := range writes {
+		versions = applyS3Write(versions, write)
+	}
+	return versions
+}
+
+// explainRead returns the state that read has observed, or else the expected one. At most one pending write may have taken
+// effect since the previous read, and it follows each write that had ended before its start.
+func (s *s3KeyState) explainRead(read *Record) (versions []S3Version, isExplained bool) {
+	expected := s.applyWrites(s.acknowledged)
+	if matchesS3Read(expected, read) {
+		return expected, true
+	}
+	for index, write := range slices.Backward(s.pending) {
+		for position := len(s.acknowledged); position >= 0; position-- {
+			if versions = s.applyWrites(slices.Insert(slices.Clone(s.acknowledged), position, write)); matchesS3Read(versions, read) {
+				s.pending = slices.Delete(s.pending, index, index+1)
+				return versions, true
+			} else if position > 0 && s.acknowledged[position-1].End <= write.Start {
+				break
+			}
+		}
+	}
+	return expected, false
+}
+
 // checkS3Versions replays each key. A write with an unknown result may take effect later, but only once.
 func (c *checker) checkS3Versions(records []*Record) {
-	versionsByKey, pendingByKey := map[string][]S3Version{}, map[string][]*Record{}
+	states := map[string]*s3KeyState{}
 	for _, record := range records {
-		versions, pending := versionsByKey[record.Key], pendingByKey[record.Key]
-		switch isRead := record.Label == "list" || record.Label == "get"; {
-		case record.Kind != kindS3Version:
+		if record.Kind != kindS3Version {
+			continue
+		} else if states[record.Key] == nil {
+			states[record.Key] = &s3KeyState{}
+		}
+		switch state, isRead := states[record.Key], record.Label == "list" || record.Label == "get"; {
 		case record.Status == statusRefused && record.Code != "ServiceUnavailable" && record.Code != "SlowDown":
 			c.addViolation("unexpected_error", record, "%s %v: %s %s", record.Key, record.S3Versions, record.Code, record.Message)
 		case record.Status == statusUnknown:
-			pendingByKey[record.Key] = append(pending, record)
+			state.pending = append(state.pending, record)
 		case !isRead && record.Status == statusOK:
-			versionsByKey[record.Key] = applyS3Write(versions, record)
+			state.acknowledged = append(state.acknowledged, record)
 		case isRead:
-			if c.countEvaluation("s3_versions"); !matchesS3Read(versions, record) {
-				index := len(pending) - 1
-				for index >= 0 && !matchesS3Read(applyS3Write(versions, pending[index]), record) {
-					index--
-				}
-				if index < 0 {
-					c.addViolation("s3_versions", record, "%s\n      received %v\n      expected %v", record.Key, record.S3Versions, versions)
-				} else {
-					versionsByKey[record.Key], pendingByKey[record.Key] = applyS3Write(versions, pending[index]), slices.Delete(pending, index, index+1)
-				}
+			c.countEvaluation("s3_versions")
+			versions, isExplained := state.explainRead(record)
+			if !isExplained {
+				c.addViolation("s3_versions", record, "%s\n      received %v\n      expected %v", record.Key, record.S3Versions, versions)
 			}
-			if record.Label == "list" {
-				versionsByKey[record.Key] = record.S3Versions
+			if state.versions, state.acknowledged = versions, nil; record.Label == "list" {
+				state.versions = record.S3Versions
 			}
 		}
 	}
