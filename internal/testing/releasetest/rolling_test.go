@@ -99,7 +99,7 @@ func checkCurrentCommands(c *cluster) {
 	runCommand("retention", "set", prefix, "0", "--yes")
 }
 
-// startRecorders runs the randomized clients and the history checker of both releases, until stopRecorders is called.
+// startRecorders runs the randomized clients of both releases and checks their histories, until stopRecorders is called.
 func startRecorders(c *cluster) (stopRecorders func()) {
 	var recorders sync.WaitGroup
 	var isStopped atomic.Bool
@@ -109,6 +109,10 @@ func startRecorders(c *cluster) (stopRecorders func()) {
 				name := fmt.Sprint(clientRelease, "-", runIndex)
 				output, err := c.newCommand(clientRelease, "quire-chaos", "record", "--prefix", recorderPrefix+name+"/", "--output", name+".jsonl",
 					"--duration", "10s", "--clients", "4", "--think-time", "20ms", "--timeout", "1m", fmt.Sprint("--retention=", runIndex%2 == 0)).CombinedOutput()
+				if clientRelease == previousRelease && (err == nil || strings.Contains(string(output), "Violations: ")) {
+					// The previous checker demands an abort after an overwrite in a listed subfolder, which no longer causes one.
+					output, err = c.newCommand(currentRelease, "quire-chaos", "check", name+".jsonl").CombinedOutput()
+				}
 				if err != nil {
 					c.t.Errorf("recorder %s failed: %v\n%s", name, err, output)
 					return
