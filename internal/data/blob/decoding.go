@@ -87,7 +87,7 @@ func (d *chunkDecoder) decodeChunks(ctx context.Context, entries []chunkEntry) e
 	var items []*blobpb.Item
 	byteCount := 0
 	for _, entry := range entries {
-		switch item, err := recoverChunk(ctx, h.env, d.group, entry.id); {
+		switch item, err := h.recoverStub(ctx, d.group, entry.id); {
 		case errors.Is(err, errChunkLost):
 			d.lostCount++
 		case err != nil:

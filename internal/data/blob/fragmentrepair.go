@@ -243,7 +243,7 @@ func (a *fragmentAudit) obtainFragment(ctx context.Context, id itemID) (fragment
 }
 
 func (a *fragmentAudit) reconstructFragment(ctx context.Context, id itemID) (fragment []byte, fetchedBytes int, err error) {
-	chunk, err := recoverChunk(ctx, a.env, a.group, id)
+	chunk, err := a.holder.recoverStub(ctx, a.group, id)
 	if err != nil {
 		return nil, minScrubItemBytes, err
 	}

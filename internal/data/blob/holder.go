@@ -36,6 +36,8 @@ type Holder struct {
 	mapChanged lifetime.Signal
 	// damagedItemCount limits logging when a whole pack is lost.
 	damagedItemCount atomic.Uint64
+	// hasStubWithoutSource is the next result of TakeCollectionHint.
+	hasStubWithoutSource atomic.Bool
 
 	// unindexedQuorum is 0, or the lowest write quorum since the node has had unreadable data.
 	// unindexedQuorumLock is a semaphore that serializes its updates, and is acquired before mutex.

@@ -36,7 +36,23 @@ func (c *Client) IsChunkLost(ctx context.Context, ref object.ChunkRef) bool {
 	return errors.Is(err, errChunkLost)
 }
 
-var errChunkLost = errors.New("a forced removal has given up the chunk")
+var (
+	errChunkLost   = errors.New("a forced removal has given up the chunk")
+	errChunkAbsent = errors.New("every node has answered")
+)
+
+// recoverStub is recoverChunk for a chunk that has a stub. An old disk image can bring back the stub of a collected chunk, which
+// blocks every audit and decoding of the group until the next sweep.
+func (h *Holder) recoverStub(ctx context.Context, group *topologypb.BlobGroup, id itemID) (*blobpb.Item, error) {
+	item, err := recoverChunk(ctx, h.env, group, id)
+	if errors.Is(err, errChunkAbsent) {
+		h.hasStubWithoutSource.Store(true)
+	}
+	return item, err
+}
+
+// TakeCollectionHint reports whether the node has found a stub without a replica or six fragments since the last call.
+func (h *Holder) TakeCollectionHint() bool { return h.hasStubWithoutSource.Swap(false) }
 
 // recoverChunk returns a chunk from its fragments, or else from a replica, without a reference to it. It returns errChunkLost
 // under the conditions of IsChunkLost.
@@ -70,6 +86,8 @@ func recoverChunk(ctx context.Context, env environment.Environment, group *topol
 	}
 	if isAbsent && id.epoch < group.MinIntactLeaseEpoch && env.View.GetState().Map.FindBlobGroup(group.Id).GetEpoch() == group.Epoch {
 		return nil, errChunkLost
+	} else if isAbsent {
+		errs = append(errs, errChunkAbsent)
 	}
 	return nil, errors.Join(append(errs, fmt.Errorf("no reachable member of blob group %d has a replica of chunk %v", group.Id, id))...)
 }

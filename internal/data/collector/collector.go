@@ -113,6 +113,9 @@ func Start(config Config) *Collector {
 		if config.Replica.TakeErasureHint() {
 			c.NoteRemoval(config.View.GetState().Watermarks.ReadFloor)
 		}
+		if config.Holder.TakeCollectionHint() {
+			c.mergeHints(garbageHints{removalVersion: config.View.GetState().Watermarks.ReadFloor, isRequired: true})
+		}
 		c.sendHints(ctx)
 	})
 	c.tasks.StartPeriodic(pollInterval, c.runCycleIfDue)

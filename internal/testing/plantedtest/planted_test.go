@@ -575,6 +575,11 @@ var defects = []defect{
 		"data/blob", "TestStubOfAnEndedCoding", `reported as decoded`,
 	},
 	{
+		"skip_collection_of_stale_stubs",
+		"data/blob/lostchunks.go", "h.hasStubWithoutSource.Store(true)", "h.hasStubWithoutSource.Store(false)",
+		"testing/codingtest", "TestOldImageWithStubsOfCollectedChunks", `has the copies`,
+	},
+	{
 		"skip_restoring_stubs",
 		"data/blob/fragmentrepair.go", "a.restoreStubs(ctx, a.extraBuckets)", "a.restoreStubs(ctx, nil)",
 		"testing/codingtest", "TestCodedBodiesSurviveAllMembers", `has the copies`,
