@@ -13,6 +13,7 @@ Figures and names of tests here are history, taken at the commit that added them
 | Why a search equals a scan | [Index builder](index-builder.md), [search queries](search-queries.md) |
 | How it is checked | [History checker](history-checker.md), [promise check](promise-check.md), [upgrade check](upgrade-check.md) |
 - [Check of folder leases and absence checks](folder-lease-check.md)
+- [Check of erasure coding, paged indexes, witnesses and direct reads](coding-and-paging-check.md)
 
 ## Overview
 
@@ -803,3 +804,6 @@ A prefix gives the class: CI for an unreliable check, L for a loss, W for a wron
 - [A new base latency repeated the collapse that had preceded it](bugs/bug-new-base-repeats-the-collapse.md)
 - [Callers that give up stop a hot folder](bugs/bug-abandoned-waiters-stop-a-folder.md)
 - [The delay of the index tests no longer made a node lag](bugs/bug-reply-delay-without-effect.md)
+- [Stubs on an old image blocked drains and decodings](bugs/bug-stale-stubs-block-drains.md)
+- [An old image spreads purged chunks](bugs/bug-old-image-spreads-purged-chunks.md) (open)
+- [A direct read of an isolated replica ignores a purge](bugs/bug-direct-read-ignores-a-purge.md) (open)

@@ -5,7 +5,7 @@
 Every body had max(3, f+1) copies, so 300 TB needed 900 TB of disk. A model-made trial as a new user named that as a reason not to adopt Quire.
 The aim was 1.5 stored bytes for each byte, without touching writes or descriptors, and without weakening the paths that have lost data before.
 
-**It is off by default.** It deletes replicas, and no independent tester has tried to make it lose a byte. `--coding-delay` turns it on.
+**It is off by default.** It deletes replicas. [One independent check](coding-and-paging-check.md), with under 1 GB, has failed to lose a byte. `--coding-delay` turns it on.
 
 ## The unit
 

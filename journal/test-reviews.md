@@ -637,3 +637,22 @@ A model that wrote none of these changes read their diffs. It ran no mutants, an
 | It accepts `snapshot_too_old` that names a later purge | **Too weak**: only pinned reads were excepted, although every reader that took its own snapshot is exempt. **Now** fresh reads, fresh transactions and reads outside a pin are held to the read window. The attempts of `Transact` are still excused |
 | Its second client has no `DirectReads` | As strict: the option has no effect |
 | `-backup` with `-follow` | Both start a node on one port, which ended two runs with a false `process_exit`. The pair is **now refused** |
+
+## Paged indexes, listing witnesses and voter sessions (d498c02c to eed48287, eaf8ee85, 1d98054f, b2805b52, 5766bd77)
+
+A model that wrote none of these changes read their diffs, and ran two mutants. [The check](coding-and-paging-check.md) has its other runs.
+
+| Change | Verdict |
+|---|---|
+| `heappressure_test.go`, and the tests of compaction, of the eviction of generations and of dropped tables were deleted | Justified: they tested the deleted mechanisms |
+| The tests of `out_of_memory` and `waiting_for_memory` became tests of exact answers from pages | Stricter for answers, and **weaker** for the two states, which still exist: no test named either. `TestOverheadOfTooManyPagesStopsARebuildFirst` now requires both and their obstacles, and fails without the timer |
+| `TestTenantThatFitsNowhereStopsOnlyItsOwnSearches` was deleted | **A weaker promise**, which the docs state: above the limit on pages, all partitions of the node stop advancing. That limit is many times higher |
+| `TestEvictedPartitionSplitsOverOtherNodes` was deleted | **Narrower**: only the planner's tests move a partition for its memory |
+| `TestCurrentAndReplacedPagesTakeAtMostHalfOfAFullHeap` was deleted | **Weaker**: its successors bound what a partition reports, and not the allocated pages |
+| The models of bindings, content tables and queries use a small cache; fixtures have other sizes | As strict or stricter: the assertions are unchanged |
+| `TestListingDependencyIgnoresExistingSubtreesOnly` expects no conflict for an overwritten witness | Justified: that is the change. `witnesses_test.go` has the deletions |
+| The history checker requires an abort only if the witness is absent before the commit | As strict as serializability needs, and stricter for false aborts. A mutant that requires none fails `TestDoctoredHistoryFails` |
+| The lag fault of `indextest` also delays the accepted connections of the bundle lane | Stricter: no assertion changed. It finds the lane by its header, and the precondition of `TestMoveAcrossDelayedSourceOrPartition` fails if that stops working |
+| `TestInterruptedRecoveryStopsNoNode` cuts a voter's power instead of killing it | As strict: it needs a cluster without a leader, which a kill no longer gives. The assertions are unchanged, and it still requires that the recovery fails |
+| `checkElectionCommand` also restarts the third voter | As strict: it still requires the status without a leader, the refusals and the election. The former sequence is `TestVoterRestartsOnItsHostSoonAfterTheDeathOfAnother` |
+| `TestForcedRemovalGivesUpOnlyBodiesWithFiveFragments` chooses holders whose loss leaves a replica of every shard (b7f74a25) | As strict: the former failure, which this review also met, was a lost shard. The assertions are unchanged |

@@ -87,6 +87,23 @@ func TestOverheadOfTooManyPagesStopsARebuildFirst(t *testing.T) {
 				cancel()
 			}
 		}
+		for l, expected := range map[*lineage]struct {
+			state    string
+			obstacle topologypb.IndexObstacle
+		}{
+			current:     {stateOutOfMemory, topologypb.IndexObstacle_INDEX_OBSTACLE_MEMORY},
+			replacement: {stateWaitingForMemory, topologypb.IndexObstacle_INDEX_OBSTACLE_REBUILD_MEMORY},
+		} {
+			ctx, cancel := context.WithCancel(t.Context())
+			go func() { _ = l.waitForPageMemory(ctx) }()
+			time.Sleep(3 * maxRetryDelay)
+			var report topologypb.IndexPartitionReport
+			if p.fillObstacle(&report); p.getStatus().State != expected.state || report.Obstacle != expected.obstacle {
+				t.Errorf("the state is %q and the obstacle %v, expected %+v", p.getStatus().State, report.Obstacle, expected)
+			}
+			cancel()
+			synctest.Wait()
+		}
 		runtime.KeepAlive(pages)
 		if err := current.waitForPageMemory(t.Context()); err != nil {
 			t.Errorf("the wait returned %v after the pages had become garbage", err)

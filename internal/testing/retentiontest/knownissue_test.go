@@ -1,7 +1,12 @@
 package retentiontest
 
 import (
+	"context"
 	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -47,5 +52,29 @@ func TestKnownIssueBoundOfAStripeKeepsAPurgedName(t *testing.T) {
 		requireValue(f.client.DeletePrefix(t.Context(), "t/"))
 		requireValue(f.client.Purge(t.Context(), "t/"))
 		f.requireErasure([]string{"purged-name-"})
+	})
+}
+
+func TestKnownIssueDirectReadOfAnIsolatedReplicaIgnoresAPurge(t *testing.T) {
+	knownissue.ExpectFailure(t, "returned the purged object")
+	runFixture(t, 3, func(f *fixture) {
+		f.putText("t/a", "purged")
+		time.Sleep(2 * time.Second)
+		leaderIndex := f.cluster.FindLeader()
+		isolatedIndex := (leaderIndex + 1) % 3
+		f.cluster.Partition([]int{isolatedIndex}, []int{leaderIndex, (leaderIndex + 2) % 3})
+		requireValue(f.client.Delete(f.Context(), "t/a"))
+		requireValue(f.client.Purge(f.Context(), "t/"))
+		dial := f.cluster.GetClientConfig(isolatedIndex).Dial
+		client := http.Client{Transport: &http.Transport{DisableKeepAlives: true, DialContext: func(ctx context.Context, _, address string) (net.Conn, error) {
+			return dial(ctx, address)
+		}}}
+		response, err := client.Post("http://"+f.cluster.GetAddress(isolatedIndex)+"/quire.v1.StoreService/Read", "application/json",
+			strings.NewReader(`{"lists": [{"prefix": "t/"}], "direct_min_version": 1}`))
+		requireValue(0, err)
+		defer response.Body.Close()
+		if body := string(requireValue(io.ReadAll(response.Body))); strings.Contains(body, `"t/a"`) {
+			f.Fatalf("the direct read returned the purged object: %s", body)
+		}
 	})
 }
