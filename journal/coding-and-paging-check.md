@@ -57,6 +57,6 @@ the isolated node that had confirmed it. All 8,865 decided commits aborted. That
 |---|---|---|
 | 3, 90311 | 27,094 | None |
 | 13 with roles, 90313 | 25,585 | None |
-| 12 with coding and backups, 90312 | 11,127 | **One**: no backup finished within 90 s. In that time three faults ran, the load average was near 90, and the nodes logged 64 disk stalls. The cause is not proven |
+| 12 with coding and backups, 90312 | 11,127 | **One**: no backup finished within 90 s. In that time three faults ran, the load average was near 90, and the nodes logged 64 disk stalls. The cause is not proven. The same seed, without the other tests beside it, had none in 13,010 commits |
 
 No process exited without an error line.

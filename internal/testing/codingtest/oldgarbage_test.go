@@ -51,22 +51,29 @@ func TestOldImageWithStubsOfCollectedChunksDelaysNoChange(t *testing.T) {
 func TestKnownIssueOldImageSpreadsPurgedChunks(t *testing.T) {
 	knownissue.ExpectFailure(t, "has bytes of purged/")
 	runFixture(t, options{nodeCount: 5, hasNoZones: true}, func(f *fixture) {
-		f.putBodies("purged/", 6)
-		// The kept bodies make the packs too dense for an ordinary compaction.
-		f.putBodies("media/", 100)
-		victim := f.waitUntilDecoded()["purged/0"].replicas[0]
-		restoreImage := f.cluster.SaveImage(victim)
+		f.putBodies("purged/", 8)
+		f.waitUntilDecoded()
+		// A collection or a compaction may remove the chunks of one return by chance, so every node returns in turn.
+		var restoreImages []func()
+		for index := range f.cluster.GetNodeCount() {
+			restoreImages = append(restoreImages, f.cluster.SaveImage(index))
+		}
 		purged := f.deleteBodies("purged/")
 		_, err := f.client.Purge(f.Context(), "purged/")
 		f.requireNoError(err)
 		f.requireNoError(f.client.WaitForErasure(f.Context(), func(string) {}))
-		restoreImage()
-		f.restartNodes(victim)
-		time.Sleep(time.Minute)
-		f.requireNoError(f.client.WaitForErasure(f.Context(), func(string) {}))
-		for key, c := range f.findCopies(purged, f.listNodesExcept()) {
-			if len(c.replicas) > 0 {
-				f.Errorf("after node %d has returned, each of the nodes %v has bytes of %s", victim, c.replicas, key)
+		// The kept bodies make the packs too dense for an ordinary compaction.
+		f.putBodies("media/", 150)
+		for index, restoreImage := range restoreImages {
+			time.Sleep(time.Minute)
+			restoreImage()
+			f.restartNodes(index)
+			time.Sleep(time.Minute)
+			f.requireNoError(f.client.WaitForErasure(f.Context(), func(string) {}))
+			for key, c := range f.findCopies(purged, f.listNodesExcept()) {
+				if len(c.replicas) > 0 {
+					f.Fatalf("after node %d has returned, each of the nodes %v has bytes of %s", index, c.replicas, key)
+				}
 			}
 		}
 	})
