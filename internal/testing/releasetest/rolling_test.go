@@ -109,7 +109,9 @@ func startRecorders(c *cluster) (stopRecorders func()) {
 				name := fmt.Sprint(clientRelease, "-", runIndex)
 				output, err := c.newCommand(clientRelease, "quire-chaos", "record", "--prefix", recorderPrefix+name+"/", "--output", name+".jsonl",
 					"--duration", "10s", "--clients", "4", "--think-time", "20ms", "--timeout", "1m", fmt.Sprint("--retention=", runIndex%2 == 0)).CombinedOutput()
-				if clientRelease == previousRelease && (err == nil || strings.Contains(string(output), "Violations: ")) {
+				// The recorder prints any other failure after its name, such as a final search that the history does not require.
+				hasOnlyViolations := strings.Contains(string(output), "Violations: ") && !strings.Contains(string(output), "quire-chaos: ")
+				if clientRelease == previousRelease && (err == nil || hasOnlyViolations) {
 					// The previous checker demands an abort after an overwrite in a listed subfolder, which no longer causes one.
 					output, err = c.newCommand(currentRelease, "quire-chaos", "check", name+".jsonl").CombinedOutput()
 				}
