@@ -13,6 +13,7 @@ Figures and names of tests here are history, taken at the commit that added them
 | Why a search equals a scan | [Index builder](index-builder.md), [search queries](search-queries.md) |
 | How it is checked | [History checker](history-checker.md), [promise check](promise-check.md), [upgrade check](upgrade-check.md) |
 - [Check of folder leases and absence checks](folder-lease-check.md)
+- [Check of direct reads, the moved commit path and the download cache](commit-path-check.md)
 - [Check of erasure coding, paged indexes, witnesses and direct reads](coding-and-paging-check.md)
 
 ## Overview

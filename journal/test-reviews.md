@@ -656,3 +656,15 @@ A model that wrote none of these changes read their diffs, and ran two mutants. 
 | `TestInterruptedRecoveryStopsNoNode` cuts a voter's power instead of killing it | As strict: it needs a cluster without a leader, which a kill no longer gives. The assertions are unchanged, and it still requires that the recovery fails |
 | `checkElectionCommand` also restarts the third voter | As strict: it still requires the status without a leader, the refusals and the election. The former sequence is `TestVoterRestartsOnItsHostSoonAfterTheDeathOfAnother` |
 | `TestForcedRemovalGivesUpOnlyBodiesWithFiveFragments` chooses holders whose loss leaves a replica of every shard (b7f74a25) | As strict: the former failure, which this review also met, was a lost shard. The assertions are unchanged |
+
+## Checkers and two unreliable tests in 0.7.0
+
+A model-made tester that wrote none of these changes read their diffs, and ran no mutants. [Its check](commit-path-check.md) has three changes of its own, which nobody has reviewed.
+
+| Change | Verdict |
+|---|---|
+| 0eb20d04: the disk checker finds a fragment anywhere in the packs | As strict: a copy still counts only with all its bytes. Stricter where none may remain, since a torn copy no longer hides an intact one |
+| 4362fecc: a purge excuses no refusal of an open reader; erasures at two points of a backup | Stricter: it removes an excuse and adds a case. The attempts of `Transact` are still excused |
+| eaf8ee85: a commit must abort only if the first key of a listed child prefix is absent just before it | **Sufficient for serializability, and not exact.** A present key proves the prefix, a listing returns nothing else about it, and other names are checked as before. The rule also demands an abort if that key is deleted while others remain, and permits one after a deletion and a re-creation. The product aborts there too |
+| The same, for other histories | **Weaker** at cluster version 6, which has no header flag and gets the new rule, but no wrong result passes. With the flag, an abort for an overwrite is a violation |
+| 79b74ff0: the current checker judges the histories of 0.6.0's recorder | Justified: the checkers differ only in that rule. **Too weak** in one case: beside a violation of the old rule, the recorder's other errors were dropped, such as a failed final search. They **now** fail the test |
