@@ -52,7 +52,7 @@ Figures and names of tests here are history, taken at the commit that added them
 - [Instruments for runs that cannot be repeated: shared folders, the floor and outages](cluster-instruments.md)
 - [Why runs began with up to 30 s of high latency](slow-start.md)
 - [Capacity of 0.5.0 on separate machines](release-clusters.md)
-- 300 nodes [in release 0.6.0](full-size-0.6.0.md), and [through outages and overloads](full-size-outages.md)
+- 300 nodes [in release 0.6.0](full-size-0.6.0.md), [through outages and overloads](full-size-outages.md), and [with leases](full-size-leases.md)
 - [A slow mark beside a lost zone](bugs/bug-slow-mark-beside-a-lost-zone.md)
 - [Why congestion became collapse](congestion-collapse.md)
 - [Homes move off congested nodes](home-penalties.md)

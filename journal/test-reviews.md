@@ -668,3 +668,13 @@ A model-made tester that wrote none of these changes read their diffs, and ran n
 | eaf8ee85: a commit must abort only if the first key of a listed child prefix is absent just before it | **Sufficient for serializability, and not exact.** A present key proves the prefix, a listing returns nothing else about it, and other names are checked as before. The rule also demands an abort if that key is deleted while others remain, and permits one after a deletion and a re-creation. The product aborts there too |
 | The same, for other histories | **Weaker** at cluster version 6, which has no header flag and gets the new rule, but no wrong result passes. With the flag, an abort for an overwrite is a violation |
 | 79b74ff0: the current checker judges the histories of 0.6.0's recorder | Justified: the checkers differ only in that rule. **Too weak** in one case: beside a violation of the old rule, the recorder's other errors were dropped, such as a failed final search. They **now** fail the test |
+
+## The changes of the commit path's tester
+
+Read by a model that wrote none of them. No mutants were run.
+
+- **518e0f79** permits one more page only beside a checkpoint, and then requires the former limit after a prune. It is as strict.
+- **b7f74a25** keeps its assertions. It no longer destroys all replicas of a shard, which exceeds the fault model and was not its subject.
+- **2c4cf6fe** accepts more histories: a put without a response may precede puts that were acknowledged after its start. Those are linearizable, and six of its nine cases still require a violation.
+- **7b08fd3b** is stricter.
+- **21abf0b1** only requests a collection, which decides by its marks as before, so an absent chunk deletes nothing. A stub that is still referenced and has no source can repeat that request.
