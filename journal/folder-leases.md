@@ -64,6 +64,6 @@ The hosts of a second cluster changed within seconds, so one run rotated the var
 [A tester](folder-lease-check.md) found no wrong answer, and three defects under overload.
 
 - A canceled poll now ends the wait of a caller without a turn id.
-- The first read at a gateway now passes the node's admission. HTTP callers with a timeout of 250 ms then recovered within 2 s of a pause, in one run; before, and in 0.6.0, they never did.
+- The first read at a gateway now passes the node's admission. HTTP callers with a timeout of 250 ms then recovered within 2 s of a pause, in one run; before, and in 0.6.0, they never did. [A second tester](commit-path-check.md) still saw the collapse on a starved machine, and on one hot folder.
 - **Open:** a transaction that queues or is refused has listed its folder for nothing. With 6,000 callers on 200 folders, replicas listed 3.6 times for each commit. The rate was 1,500 to 2,700/s against 1,700 to 3,100/s for 0.6.0,
   in one run each on a busy machine, and fell to about 400/s when that machine was starved. The remedy would be to read after the grant where the queue is long.
