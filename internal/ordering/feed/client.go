@@ -241,6 +241,12 @@ func (c *Client) waitForFrame(ctx context.Context, own *reader, request Request)
 	if c.frameArrived == nil {
 		c.frameArrived = make(chan struct{})
 	}
+	// An idle relay that stops looks the same as one that runs, until a heartbeat reports a newer version.
+	state, stream := c.env.View.GetState(), &c.subscription
+	var viewChanged <-chan struct{}
+	if stream.isIdle = stream.isIdle && state.Watermarks.GetVersion() <= stream.through; stream.isIdle {
+		viewChanged = state.Superseded
+	}
 	timeout := c.getFrameTimeout(own, request)
 	if !c.isSilent {
 		timeout = max(timeout, time.Until(own.nextTimeoutTime))
@@ -252,12 +258,18 @@ func (c *Client) waitForFrame(ctx context.Context, own *reader, request Request)
 	timer := time.NewTimer(time.Until(own.frameDeadline))
 	defer timer.Stop()
 	c.mutex.Unlock()
+	hasViewChanged := false
 	select {
 	case <-own.awaitedFrame:
 	case <-timer.C:
 	case <-ctx.Done():
+	case <-viewChanged:
+		hasViewChanged = true
 	}
 	c.mutex.Lock()
+	if hasViewChanged && own.awaitedFrame == c.frameArrived {
+		return c.waitForFrame(ctx, own, request)
+	}
 	if own.awaitedFrame == c.frameArrived && !time.Now().Before(own.frameDeadline) {
 		if !c.isSilent {
 			own.recordTimeout(time.Now())
