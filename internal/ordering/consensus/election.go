@@ -186,7 +186,7 @@ func (n *Node) isDesiredVoter(id uint64) bool {
 }
 
 // findTransferTarget returns a live voter whose log reaches minIndex, or 0. It prefers desired voters,
-// then those that are not slow, and then the longest log.
+// then those that are not slow, then those with disk space, and then the longest log.
 func (n *Node) findTransferTarget(minIndex uint64) uint64 {
 	state := n.config.View.GetState()
 	var best follower
@@ -197,6 +197,8 @@ func (n *Node) findTransferTarget(minIndex uint64) uint64 {
 			isBetter = isDesired
 		} else if isSlow := state.IsSlow(f.id); isSlow != state.IsSlow(best.id) {
 			isBetter = !isSlow
+		} else if isFull(state, f.id) != isFull(state, best.id) {
+			isBetter = !isFull(state, f.id)
 		}
 		if isEligible && (best.id == 0 || isBetter) {
 			best = f

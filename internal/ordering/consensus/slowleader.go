@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/palisade-docs/quire/internal/base/codec"
+	"github.com/palisade-docs/quire/internal/cluster/topology"
+	"github.com/palisade-docs/quire/internal/storage/disk"
 )
 
 const (
@@ -57,16 +59,19 @@ func (b *handoverBudget) adoptFromLeader(encoded []byte) {
 func (b *handoverBudget) allowsHandover() bool { return b.elapsedTicks >= b.spacingTicks }
 
 // transferIfSlow runs at each tick of a leader. If the leader is marked as slow, it transfers leadership to
-// an unmarked voter that had every committed entry at the previous tick.
+// an unmarked voter that had every committed entry at the previous tick. One with a full disk, whose log is about to
+// stall, does so if that voter has space.
 func (n *Node) transferIfSlow() {
 	state := n.config.View.GetState()
 	if n.leadership.slowTransferDelayTicks > 0 {
 		n.leadership.slowTransferDelayTicks--
-	} else if state.IsSlow(n.config.NodeID) && n.handovers.allowsHandover() {
+	} else if isSlow := state.IsSlow(n.config.NodeID); (isSlow || isFull(state, n.config.NodeID)) && n.handovers.allowsHandover() {
 		minIndex := n.leadership.previousCommitIndex
-		if target := n.findTransferTarget(minIndex); target != 0 && !state.IsSlow(target) && n.isDesiredVoter(target) {
+		if target := n.findTransferTarget(minIndex); target != 0 && !state.IsSlow(target) && n.isDesiredVoter(target) && (isSlow || !isFull(state, target)) {
 			n.leadership.slowTransferDelayTicks = slowTransferTicks
 			n.startTransfer(minIndex)
 		}
 	}
 }
+
+func isFull(state *topology.State, id uint64) bool { return state.FullNodes[id] != disk.SpaceAvailable }
