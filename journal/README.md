@@ -808,3 +808,4 @@ A prefix gives the class: CI for an unreliable check, L for a loss, W for a wron
 - [Stubs on an old image blocked drains and decodings](bugs/bug-stale-stubs-block-drains.md)
 - [An old image spreads purged chunks](bugs/bug-old-image-spreads-purged-chunks.md) (open)
 - [A direct read of an isolated replica ignores a purge](bugs/bug-direct-read-ignores-a-purge.md) (open)
+- [Three rare failures under the race detector](bugs/bug-three-rare-failures-under-the-race-detector.md)

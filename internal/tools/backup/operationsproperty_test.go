@@ -26,6 +26,8 @@ type operationsModel struct {
 	cluster *testcluster.Cluster
 	// restoreSource is a second backup, which the restores into the cluster read.
 	restoreSource Options
+	// restoreStartVersions has the last recorded version before each restore of a prefix.
+	restoreStartVersions []quire.Version
 }
 
 func (m *operationsModel) drawPrefix() string { return []string{"a/", "b/"}[m.random.IntN(2)] }
@@ -34,13 +36,13 @@ func (m *operationsModel) getLastVersion() quire.Version {
 	return slices.Max(slices.Collect(maps.Keys(m.trees)))
 }
 
-// inferState records the state at version unless that is within an operation that changes objects, and reports whether it is known.
+// inferState records the state at version unless that is within a restore or an operation that changes objects, and reports whether it is known.
 func (m *operationsModel) inferState(version quire.Version) bool {
 	versions := slices.Sorted(maps.Keys(m.trees))
 	index, isRecorded := slices.BinarySearch(versions, version)
 	if isRecorded {
 		return true
-	} else if index < len(versions) && !maps.Equal(m.trees[versions[index-1]], m.trees[versions[index]]) {
+	} else if slices.Contains(m.restoreStartVersions, versions[index-1]) || index < len(versions) && !maps.Equal(m.trees[versions[index-1]], m.trees[versions[index]]) {
 		return false
 	}
 	m.trees[version] = m.trees[versions[index-1]]
@@ -76,6 +78,7 @@ func (m *operationsModel) eraseVersion() {
 func (m *operationsModel) restorePrefix() {
 	options := m.restoreSource
 	options.Prefix, options.CanOverwrite, options.RepeatAfter = "a/", true, m.getLastVersion()
+	m.restoreStartVersions = append(m.restoreStartVersions, options.RepeatAfter)
 	requireNoError(m.t, discardResult(Restore(m.t.Context(), m.cluster.Connect(), options)))
 }
 

@@ -1,0 +1,12 @@
+# Three rare failures under the race detector
+
+A full CI run on c3741781 failed three tests in its last step. Each had passed in every earlier step and run. None was a data race.
+
+| Test | Failures without the detector | Cause | Fix | Afterward |
+|---|---|---|---|---|
+| `TestRollingRestartDelaysNoRequest` | 11 of 240 | A replica whose last frame was idle waited 1.2 s for the next one, although heartbeats reported newer versions. A search with a minimum version waited for its index | Such a heartbeat ends the idle timeout | 0 of 240 |
+| `TestOneDiskFull` | 5 of 64 | A restarted voter can now win the next election, also with a full disk. Its log still took writes, so it kept leading | A leader with a full disk hands over to a voter with space | 0 of 80 |
+| `TestEachSavedStateRestoresBesideErasuresRestoresAndRecoveries` | Not reproduced | A backup was taken during a restore that left the same objects, so the model took its state for known. The restore rightly refused the partial prefix | The model treats versions within a restore as unknown, as it did if the objects differed | |
+
+The first cause was inferred from a dump of the goroutines and from the timing, and confirmed only by the fix. The first two tests are unchanged.
+The change of the third has had no independent review, and no tester has tried the two fixes.
