@@ -238,7 +238,7 @@ func TestLaggingRelayIsReplaced(t *testing.T) {
 		delete(f.servers, ownRelayID)
 		f.publishCommit("a/x")
 		f.cluster.Environments[subscriberID].View.SetWatermarks(&topologypb.Watermarks{LogIndex: 9, Version: f.version})
-		f.requireCurrentPage(Request{}, 1, keepaliveInterval)
+		f.requireCurrentPage(Request{}, 1, progressInterval+overdueTimeout)
 	})
 }
 
