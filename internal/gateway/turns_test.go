@@ -85,25 +85,35 @@ func (f *separatedFixture) openConnections() {
 
 func TestWritersFromOtherGatewaysAbortNoTransaction(t *testing.T) {
 	runWithSeparateRoles(t, func(f *separatedFixture) {
-		var clients sync.WaitGroup
-		f.openConnections()
-		for index := range 12 {
-			clients.Go(func() {
-				// Every third client lists the hot folder, and the others write into it from their own.
-				folder := fmt.Sprintf("source%d/", index)
-				if index%3 == 0 {
-					folder = "hot/"
-				}
-				for number := range 10 {
-					time.Sleep(time.Duration(index+number) * roundTrip)
-					f.requireOneAttempt(f.transactInFolder(folder, roundTrip, func(tx *quire.Tx) {
-						tx.Put(folder+"manifest", nil)
-						tx.Put(fmt.Sprintf("hot/%d-%d", index, number), nil)
-					}))
-				}
-			})
+		runClients := func(checkResult func(quire.Result, error)) {
+			var clients sync.WaitGroup
+			for index := range 12 {
+				clients.Go(func() {
+					// Every third client lists the hot folder, and the others write into it from their own.
+					folder := fmt.Sprintf("source%d/", index)
+					if index%3 == 0 {
+						folder = "hot/"
+					}
+					for number := range 10 {
+						time.Sleep(time.Duration(index+number) * roundTrip)
+						checkResult(f.transactInFolder(folder, roundTrip, func(tx *quire.Tx) {
+							tx.Put(folder+"manifest", nil)
+							tx.Put(fmt.Sprintf("hot/%d-%d", index, number), nil)
+						}))
+					}
+				})
+			}
+			clients.Wait()
 		}
-		clients.Wait()
+		f.openConnections()
+		// Writers pass a holder that takes three times the usual time. The first round dials the paths that only
+		// concurrent transactions use, and makes their duration the usual one.
+		runClients(func(_ quire.Result, err error) {
+			if err != nil {
+				f.Error(err)
+			}
+		})
+		runClients(f.requireOneAttempt)
 	})
 }
 

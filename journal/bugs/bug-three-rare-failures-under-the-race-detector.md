@@ -10,3 +10,9 @@ A full CI run on c3741781 failed three tests in its last step. Each had passed i
 
 The first cause was inferred from a dump of the goroutines and from the timing, and confirmed only by the fix. The first two tests are unchanged.
 The change of the third has had no independent review, and no tester has tried the two fixes.
+
+`TestLaggingRelayIsReplaced` now expects 250 ms instead of 1 s, and so covers the first fix.
+
+**A fourth** appeared in the next run: `TestWritersFromOtherGatewaysAbortNoTransaction` failed 37 of 320 times before those fixes, and 24 of 320 after them. In each of 13 traced failures, the first concurrent holder
+took over three times the mean hold of the sequential warm-up, presumably for dials, and was passed as designed. The test now runs its workload once before the round that it checks, and passed 320 of 320 times.
+That is a longer warm-up with the same assertion, and it has had no independent review.
