@@ -16,3 +16,6 @@ The change of the third has had no independent review, and no tester has tried t
 **A fourth** appeared in the next run: `TestWritersFromOtherGatewaysAbortNoTransaction` failed 37 of 320 times before those fixes, and 24 of 320 after them. In each of 13 traced failures, the first concurrent holder
 took over three times the mean hold of the sequential warm-up, presumably for dials, and was passed as designed. The test now runs its workload once before the round that it checks, and passed 320 of 320 times.
 That is a longer warm-up with the same assertion, and it has had no independent review.
+
+**A fifth:** the planted defect `overwrite_before_verifying_bodies` escaped in 4 of 12 runs, since its test saw it only if a commit preceded the damaged body.
+The test now also requires that the restore is not unfinished, which is stricter. It caught the defect 20 of 20 times, and passed 10 of 10 without it.

@@ -102,8 +102,8 @@ func TestRemoteRestore(t *testing.T) {
 		inPlace.Prefix, inPlace.CanOverwrite = "a/", true
 		live := startEmptyCluster(t, 1)
 		_, err := Restore(t.Context(), live, inPlace)
-		if requireError(t, err, ErrDamaged); len(readAllObjects(t, live)) > 0 {
-			t.Error("a restore in place wrote objects before it had verified all bodies")
+		if requireError(t, err, ErrDamaged); errors.Is(err, ErrUnfinished) || len(readAllObjects(t, live)) > 0 {
+			t.Errorf("a restore in place began to write before it had verified all bodies: %v", err)
 		}
 
 		_, err = Restore(t.Context(), cluster.Connect(), f.options)
